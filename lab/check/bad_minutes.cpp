@@ -11,12 +11,12 @@ constexpr Duration kPiece = 60s;
 constexpr Duration kAllowedStart = 4s;
 constexpr Duration kOldestGoodAge = 3s;
 constexpr Duration kBlank = 1s;
+// For so long after a start or a fault, a flaw is put down to that.
+constexpr Duration kAftermath = 20s;
 
-bool any_overlaps(const std::vector<Span>& spans, Span piece, Duration by) {
-  return std::ranges::any_of(spans, [&](Span span) {
-    return span.from < piece.to && span.to > piece.from &&
-           std::min(span.to, piece.to) - std::max(span.from, piece.from) >= by;
-  });
+bool overlaps(Span span, Span piece, Duration by) {
+  return span.from < piece.to && span.to > piece.from &&
+         std::min(span.to, piece.to) - std::max(span.from, piece.from) >= by;
 }
 
 }  // namespace
@@ -31,19 +31,22 @@ bool BadMinutes::played(const Moment& now, std::size_t index, Rung rung) {
   const Duration age = now.at - segment.born;
   const bool excused = is_excused(now.record.facts, segment) || !is_due(segment) || excuses(segment.born);
   if (excused || broken_) pace_.restart();
-  const bool glitch =
-      !excused && pace_.glitch({segment.born, age, now.at <= stretch_began_ + kCatchUp}).has_value();
+  const auto glitch =
+      excused ? std::nullopt : pace_.glitch({segment.born, age, now.at <= stretch_began_ + kCatchUp});
   // A joiner's first segments were born before its time began.
   const Duration dated = std::max(segment.born, stretch_began_ + 1us);
-  if (glitch) glitches_.push_back({dated, dated});
+  if (glitch) glitches_.push_back({{dated, dated}, glitch > 0s ? Flaw::kStall : Flaw::kJump});
   if (age > kOldestGoodAge && !is_excused(now.record.facts, segment)) {
-    if (lateness_.empty() || now.at - lateness_.back().to > kBlank) lateness_.push_back({.from = now.at});
+    if (lateness_.empty() || now.at - lateness_.back().to > kBlank)
+      lateness_.push_back({{.from = now.at}, Flaw::kLate});
     lateness_.back().to = now.at;
   }
 
   if (broken_ && !segment.keyframe) return false;
   const bool resumes = std::exchange(broken_, false) || returning_;
-  if (resumes) blanks_.push_back(returning_ ? Span{shown_at_, now.at} : Span{shown_born_, segment.born});
+  if (resumes)
+    blanks_.push_back({returning_ ? Span{shown_at_, now.at} : Span{shown_born_, segment.born},
+                       returning_ ? Flaw::kBlank : Flaw::kSkip});
   returning_ = false;
   shown_at_ = now.at;
   shown_born_ = segment.born;
@@ -51,6 +54,11 @@ bool BadMinutes::played(const Moment& now, std::size_t index, Rung rung) {
 }
 
 void BadMinutes::changed(const Moment& now, Change change) {
+  if (change == Change::kNarrowed) episodes_.emplace_back(Span{now.at, Duration::max()}, Episode::kNarrowed);
+  if (change == Change::kPaused || change == Change::kCutOff)
+    episodes_.emplace_back(Span{now.at, Duration::max()}, Episode::kReturning);
+  if (change == Change::kRecovered && !episodes_.empty())
+    episodes_.back().first.to = std::min(episodes_.back().first.to, now.at + kAftermath);
   if (change == Change::kNarrowed) left_out_.push_back(excused_by_narrowing(now.record.facts, now.at));
   if (change == Change::kPaused || change == Change::kCutOff) hindered_since_ = now.at;
   if (change != Change::kRecovered || !hindered_since_) return;
@@ -62,7 +70,7 @@ void BadMinutes::changed(const Moment& now, Change change) {
 
 void BadMinutes::finish(const Moment& now, std::optional<Duration> first_picture_at) {
   changed(now, Change::kRecovered);
-  blanks_.push_back({shown_at_, now.at});
+  blanks_.push_back({{shown_at_, now.at}, Flaw::kBlank});
   std::ranges::copy(excused_births(now.record.facts), std::back_inserter(left_out_));
   std::ranges::sort(left_out_, {}, &Span::from);
   Experience::OfClass& sums = now.tally.experience.classes[now.viewer.audience_class];
@@ -71,7 +79,12 @@ void BadMinutes::finish(const Moment& now, std::optional<Duration> first_picture
     sums.time += part.to - part.from;
     for (Duration from = part.from; from < part.to; from += kPiece) {
       const Span piece{from, std::min(from + kPiece, part.to)};
-      if (is_bad(piece)) sums.bad_time += piece.to - piece.from;
+      const auto flaw = first_flaw(piece);
+      if (!flaw) continue;
+      sums.bad_time += piece.to - piece.from;
+      now.tally.experience.bad_pieces.push_back({flaw->first, now.viewer.number, now.viewer.audience_class,
+                                                 piece.to - piece.from, flaw->second,
+                                                 episode_at(flaw->first)});
     }
   }
 }
@@ -81,7 +94,9 @@ bool BadMinutes::excuses(Duration born) const {
 }
 
 bool BadMinutes::glitched(Span births) const {
-  return std::ranges::any_of(counted(births), [&](Span part) { return any_overlaps(glitches_, part, 0s); });
+  return std::ranges::any_of(counted(births), [&](Span part) {
+    return std::ranges::any_of(glitches_, [&](Span glitch) { return overlaps(glitch, part, 0s); });
+  });
 }
 
 bool BadMinutes::note_gap(const Moment& now, std::size_t index) {
@@ -93,7 +108,7 @@ bool BadMinutes::note_gap(const Moment& now, std::size_t index) {
     gap = true;
     if (!is_due(segment)) continue;
     const Duration dated = std::max(segment.born, stretch_began_ + 1us);
-    if (!std::exchange(due, true)) glitches_.push_back({.from = dated});
+    if (!std::exchange(due, true)) glitches_.push_back({{.from = dated}, Flaw::kSkip});
     glitches_.back().to = dated;
   }
   next_index_ = index + 1;
@@ -110,9 +125,21 @@ std::vector<Span> BadMinutes::counted(Span span) const {
   return parts;
 }
 
-bool BadMinutes::is_bad(Span piece) const {
-  return any_overlaps(glitches_, piece, 0s) || any_overlaps(lateness_, piece, 0s) ||
-         any_overlaps(blanks_, piece, kBlank);
+std::optional<std::pair<Duration, Flaw>> BadMinutes::first_flaw(Span piece) const {
+  std::optional<std::pair<Duration, Flaw>> first;
+  for (const auto* spans : {&glitches_, &lateness_, &blanks_}) {
+    for (const Flawed& span : *spans) {
+      const std::pair own{std::max(span.from, piece.from), span.flaw};
+      if (overlaps(span, piece, spans == &blanks_ ? kBlank : 0s)) first = std::min(first.value_or(own), own);
+    }
+  }
+  return first;
+}
+
+Episode BadMinutes::episode_at(Duration time) const {
+  Episode episode = time < started_ + kAftermath ? Episode::kJoining : Episode::kSteady;
+  for (const auto& [span, each] : episodes_) episode = span.contains(time) ? each : episode;
+  return episode;
 }
 
 }  // namespace mixcast::lab

@@ -26,6 +26,10 @@ class BadMinutes {
   [[nodiscard]] bool glitched(Span births) const;
 
  private:
+  struct Flawed : Span {
+    Flaw flaw = Flaw::kSkip;
+  };
+
   // Whether a segment that counts is missing before this one.
   bool note_gap(const Moment& now, std::size_t index);
   [[nodiscard]] bool is_due(const Publication& segment) const {
@@ -33,7 +37,8 @@ class BadMinutes {
   }
   // The parts of a span that are not left out.
   [[nodiscard]] std::vector<Span> counted(Span span) const;
-  [[nodiscard]] bool is_bad(Span piece) const;
+  [[nodiscard]] std::optional<std::pair<Duration, Flaw>> first_flaw(Span piece) const;
+  [[nodiscard]] Episode episode_at(Duration time) const;
 
   Duration started_;
   Duration shown_at_;  // Of the last picture.
@@ -47,9 +52,10 @@ class BadMinutes {
   Duration recovered_ = Duration::min();  // From its last pause or cut.
   std::optional<Duration> hindered_since_;
   std::vector<Span> left_out_;
-  std::vector<Span> glitches_;
-  std::vector<Span> blanks_;
-  std::vector<Span> lateness_;
+  std::vector<Flawed> glitches_;
+  std::vector<Flawed> blanks_;
+  std::vector<Flawed> lateness_;
+  std::vector<std::pair<Span, Episode>> episodes_;
 };
 
 }  // namespace mixcast::lab

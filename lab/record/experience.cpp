@@ -9,6 +9,7 @@ void Experience::merge(const Experience& other) {
     for (Rung rung = 0; rung <= kMaxRungs; ++rung) classes[i].in_rung[rung] += other.classes[i].in_rung[rung];
   }
   starts.insert(starts.end(), other.starts.begin(), other.starts.end());
+  bad_pieces.insert(bad_pieces.end(), other.bad_pieces.begin(), other.bad_pieces.end());
   unhindered_retries += other.unhindered_retries;
   settled_time += other.settled_time;
   settled_switches += other.settled_switches;

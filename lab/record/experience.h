@@ -1,10 +1,31 @@
 #pragma once
 
+#include <string_view>
 #include <vector>
+
 #include "lab/record/facts.h"
 #include "lab/record/histogram.h"
 
 namespace mixcast::lab {
+
+// What a fan would notice.
+enum class Flaw : std::uint8_t { kSkip, kStall, kJump, kLate, kBlank };
+inline constexpr std::array<std::string_view, 5> kFlawNames{"skip", "stall", "jump", "late", "blank"};
+// What a viewer has lately been through.
+enum class Episode : std::uint8_t { kJoining, kReturning, kNarrowed, kSteady };
+inline constexpr std::array<std::string_view, 4> kEpisodeNames{"joining", "returning", "narrowed", "steady"};
+
+// A bad piece of a viewer's time, by its first flaw.
+struct BadPiece {
+  Duration at{};
+  int viewer = 0;
+  int audience_class = 0;
+  Duration length{};
+  Flaw flaw = Flaw::kSkip;
+  Episode episode = Episode::kSteady;
+
+  auto operator<=>(const BadPiece&) const = default;
+};
 
 // How the show was for the audience, beyond what is promised: sums that do not depend on their order.
 struct Experience {
@@ -22,6 +43,7 @@ struct Experience {
   std::vector<std::pair<Duration, Duration>>
       starts;  // When each unhindered joiner came, and how long it waited.
   int unhindered_retries = 0;
+  std::vector<BadPiece> bad_pieces;
 
   Duration settled_time{};   // After each viewer's first 30 s,
   int settled_switches = 0;  // and the switches in that time.

@@ -41,7 +41,7 @@ class NeighborCounter {
 struct Traffic {
   struct Second {
     std::int64_t viewer_bytes = 0;
-    std::int64_t server_bytes = 0;  // Origin, trackers and edges.
+    std::int64_t server_bytes = 0;  // Origin, trackers, edges and static hosts.
   };
 
   void viewer_sent(Duration at, std::size_t bytes) { second(at).viewer_bytes += bytes; }
@@ -56,6 +56,8 @@ struct Traffic {
       server_sent(1s * i, other.seconds[i].server_bytes);
     }
     edge_bytes += other.edge_bytes;
+    stream_bytes += other.stream_bytes;
+    page_bytes += other.page_bytes;
     relay_bytes += other.relay_bytes;
     uplink_queue.merge(other.uplink_queue);
     neighbors_max = std::max(neighbors_max, other.neighbors_max);
@@ -63,6 +65,8 @@ struct Traffic {
 
   std::vector<Second> seconds;
   std::int64_t edge_bytes = 0;        // Of the servers' bytes.
+  std::int64_t stream_bytes = 0;      // Of the edges' bytes, those by HTTP.
+  std::int64_t page_bytes = 0;        // Of the servers' bytes, the static hosts'.
   std::int64_t relay_bytes = 0;       // Of the viewers'.
   Histogram uplink_queue{100us, 2s};  // How long each packet waited in a viewer's uplink buffer.
   int neighbors_max = 0;

@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "lab/report/experience.h"
 #include "lab/report/report.h"
 
 namespace mixcast::lab {
@@ -35,6 +36,8 @@ int conclude(const Record& record, const std::filesystem::path& out) {
   std::filesystem::create_directories(out, reported_by_write);
   if (!write_file(out / "report.json", one_key_a_line(report))) return kCouldNotRun;
   if (!write_file(out / "report.html", make_page(report))) return kCouldNotRun;
+  if (!write_file(out / "bad-minutes.tsv", bad_minutes_table(record.facts, tally.experience.bad_pieces)))
+    return kCouldNotRun;
   return tally.violations.none() ? kPromisesHeld : kPromiseBroken;
 }
 

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <numeric>
+
 #include "lab/report/details.h"
 
 namespace mixcast::lab {
@@ -11,6 +13,11 @@ namespace {
 constexpr Duration kCrowd = 10s;
 
 double share_of(Duration part, Duration whole) { return ratio(part.count(), whole.count()); }
+
+std::string cause_of(const BadPiece& piece) {
+  return fmt::format("{}_{}", kEpisodeNames[static_cast<std::size_t>(piece.episode)],
+                     kFlawNames[static_cast<std::size_t>(piece.flaw)]);
+}
 
 Json bad_minutes(const RunFacts& facts, const Experience& experience) {
   Duration time{};
@@ -24,9 +31,14 @@ Json bad_minutes(const RunFacts& facts, const Experience& experience) {
     worst = std::max(worst, share_of(each.bad_time, each.time));
     by_class[facts.classes[i]] = share_of(each.bad_time, each.time);
   }
+  std::map<std::string, Duration> causes;
+  for (const BadPiece& piece : experience.bad_pieces) causes[cause_of(piece)] += piece.length;
+  Json by_cause = Json::object();
+  for (const auto& [cause, length] : causes) by_cause[cause] = share_of(length, time);
   return {{"bad_minutes_share", share_of(bad_time, time)},
           {"worst_class_bad_minutes_share", worst},
-          {"bad_minutes_by_class", by_class}};
+          {"bad_minutes_by_class", by_class},
+          {"bad_minutes_by_cause", by_cause}};
 }
 
 Json crowd_starts(const RunFacts& facts, std::vector<std::pair<Duration, Duration>> starts) {
@@ -99,6 +111,16 @@ Json switching(const Experience& sums) {
 }
 
 }  // namespace
+
+std::string bad_minutes_table(const RunFacts& facts, std::vector<BadPiece> pieces) {
+  std::ranges::sort(pieces);
+  std::string table = "at_s\thost\tclass\tcause\tlength_s\n";
+  for (const BadPiece& piece : pieces) {
+    table += fmt::format("{:.2f}\t{}\t{}\t{}\t{:.1f}\n", to_seconds(piece.at), piece.viewer,
+                         facts.classes[piece.audience_class], cause_of(piece), to_seconds(piece.length));
+  }
+  return table;
+}
 
 Json experience_figures(const RunFacts& facts, const Experience& experience) {
   Json figures = bad_minutes(facts, experience);

@@ -10,6 +10,7 @@ namespace mixcast::lab {
 namespace {
 
 constexpr Duration kServerQueue = 200ms;
+constexpr Rate kStaticHostUplink = Rate::kbps(1e9);
 
 struct Arrival {
   Duration at;
@@ -64,7 +65,8 @@ Host draw_viewer(const Scenario& scenario, const Arrival& arrival, Random& rando
       .client = kind.client,
       .behavior = particular(kind.behavior, random),
       .max_height = kind.max_height,
-      .uploads = kind.uploads && kind.client != Client::kPhone};
+      .uploads = kind.uploads && kind.client != Client::kPhone,
+      .udp = kind.udp};
 }
 
 void draw_unsteadiness(const ViewerClass& kind, Random random, Host& host) {
@@ -128,6 +130,9 @@ std::vector<Host> draw_hosts(const Scenario& scenario) {
   std::vector<Host> hosts{server(Role::kOrigin, origin_uplink(scenario))};
   hosts.resize(first_viewer(scenario), server(Role::kTracker, origin_uplink(scenario) * 0.25));
   if (scenario.edges.count > 0) place_edges(scenario, std::span{hosts}.subspan(1 + scenario.origin.trackers));
+  for (int region = 0; scenario.edges.count > 0 && region < std::ssize(scenario.network.region_shares);
+       ++region)
+    (hosts[static_host(scenario, region)] = server(Role::kStaticHost, kStaticHostUplink)).region = region;
   if (scenario.origin.standbys > 0) hosts.back() = server(Role::kStandby, origin_uplink(scenario));
   Random random = random_for(scenario, "hosts");
   for (const Arrival& arrival : arrivals(scenario)) {

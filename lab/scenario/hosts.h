@@ -7,12 +7,12 @@
 
 namespace mixcast::lab {
 
-// An index into draw_hosts(): the origin, then the trackers, the edges, any standby, then every viewer in the
-// order of arrival.
+// An index into draw_hosts(): the origin, then the trackers, the edges, the static hosts, any standby, then
+// every viewer in the order of arrival.
 using HostId = int;
 inline constexpr HostId kOriginHost = 0;
 
-enum class Role { kOrigin, kTracker, kViewer, kStandby, kEdge };
+enum class Role { kOrigin, kTracker, kViewer, kStandby, kEdge, kStaticHost };
 
 // The origin and the trackers start this long before the source.
 inline constexpr Duration kWarmUp = 3s;
@@ -40,6 +40,7 @@ struct Host {
   int member = 0;  // How many earlier hosts have its behavior.
   int max_height = 0;
   bool uploads = true;
+  bool udp = true;
 };
 
 // Every host that takes part before the scenario ends. A viewer runs only once: a joiner is a new host.
@@ -47,9 +48,14 @@ std::vector<Host> draw_hosts(const Scenario& scenario);
 
 // When each edge starts.
 std::vector<Duration> edge_starts(const Scenario& scenario);
+// In an event with edges, each region has one, which serves the watch page.
+inline HostId static_host(const Scenario& scenario, std::size_t region) {
+  return static_cast<HostId>(1 + edge_starts(scenario).size() + region);
+}
 inline HostId first_viewer(const Scenario& scenario) {
-  return 1 + scenario.origin.trackers + scenario.origin.standbys +
-         (scenario.edges.count > 0 ? static_cast<int>(edge_starts(scenario).size()) : 0);
+  return scenario.origin.standbys + (scenario.edges.count > 0
+                                         ? static_host(scenario, scenario.network.region_shares.size())
+                                         : 1 + scenario.origin.trackers);
 }
 Rate origin_uplink(const Scenario& scenario);
 // When each of `share` of the audience takes its turn, spread evenly from `start` on.

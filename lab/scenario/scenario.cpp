@@ -121,6 +121,7 @@ ViewerClass read_class(Section& section) {
   section.read("clock_skew_s", kind.clock_skew, {-1e9, 1e9});
   section.read("max_height", kind.max_height, {1, 10'000});
   section.read("uploads", kind.uploads);
+  section.read("udp", kind.udp);
   section.choose("nat", kind.nat, kNatNames);
   section.choose("client", kind.client, kClientNames);
   section.choose("behavior", kind.behavior, kBehaviorNames);
@@ -218,6 +219,10 @@ Result<Scenario> read_scenario(const toml::table& table) {
   read_stuffers(top.table("stuffers"), scenario.stuffers);
   read_network(top.table("network"), scenario.network);
   read_audience(top.table("audience"), scenario.audience);
+  for (const ViewerClass& kind : scenario.audience.classes) {
+    if (!kind.udp && (kind.client == Client::kNative || scenario.edges.count == 0))
+      top.reject("audience.class.udp", "can be false only for a browser or a phone, in an event with edges");
+  }
   for (Section& section : top.tables("event")) scenario.events.push_back(read_event(section, scenario));
   top.reject_unknown_keys();
   top.require("duration_s");

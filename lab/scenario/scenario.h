@@ -82,6 +82,7 @@ struct ViewerClass {
   Behavior behavior = Behavior::kHonest;
   int max_height = 0;  // 0: no limit.
   bool uploads = true;
+  bool udp = true;
 };
 
 struct AudienceSpec {

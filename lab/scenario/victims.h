@@ -45,7 +45,7 @@ class Victims {
   const std::vector<Host>& hosts_;
   Random random_;
   Random server_random_;  // Its own, so that outages are known before any viewer has run.
-  std::array<std::vector<HostId>, 5> pools_;
+  std::array<std::vector<HostId>, 6> pools_;
   std::vector<int> places_;  // Each host's index in its pool.
 };
 

@@ -1,5 +1,6 @@
 #include "edge/shard/coordinator.h"
 #include "edge/shard/feeder.h"
+#include "lab/sim/edge_host.h"
 #include "lab/sim/launch.h"
 #include "protocol/mesh/viewer.h"
 
@@ -17,15 +18,17 @@ EdgeConfig config_of(const World& world, HostId host, const Seed& seed) {
           .first_port = address_of({host}).port};
 }
 
-ViewerConfig feeder_of(const World& world, HostId host, const EdgeConfig& edge, mixcast::Shard& shard) {
+ViewerConfig feeder_of(const World& world, HostId host, const EdgeConfig& edge, mixcast::Shard& shard,
+                       StreamSite& site) {
   ViewerConfig config{.channel = world.key.channel,
                       .trackers = world.trackers,
                       .omit_media = true,
                       .relay_uplink = edge.feeder_uplink(),
                       .wants_seals = true,
                       .all_rungs = true};
-  config.on_verified = [&shard](Instant now, const HeldSegment& held) {
+  config.on_verified = [&shard, &site](Instant now, const HeldSegment& held) {
     shard.add(now, *held.body(), held.seal_signature());
+    site.add(now, *held.body());
   };
   if (world.scenario.origin.tickets) {
     config.ticket =
@@ -41,15 +44,18 @@ class EdgeProcess final : public Process, private Node {
   EdgeProcess(const World& world, HostId host, const Tick& now, const Seed& seed)
       : wall_offset_(world.wall_clock(host, now.at) - now.local.time_since_epoch()),
         config_(config_of(world, host, world.crypto.derive(seed, "credential"))),
-        relay_(now.local, world.crypto, feeder_of(world, host, config_, shard_), seed),
+        relay_(now.local, world.crypto, feeder_of(world, host, config_, shard_, site_), seed),
         registration_(world.crypto, world.key.channel, config_.credential, world.trackers, seed),
         coordinator_(now.local, config_, relay_, registration_),
         feeder_(relay_, registration_, std::bind_front(&EdgeProcess::survey, this)),
         shard_(now.local, world.crypto,
                {world.key.channel, world.wall_clock(host, now.at), config_.uplink, kShardViewers, true},
-               world.crypto.derive(seed, "shard")) {}
+               world.crypto.derive(seed, "shard")),
+        url_(web::url_of(address_of({host}))),
+        site_(world.key.channel, world.crypto.derive(seed, "site"), world.crypto),
+        host_(now.local, *this, site_, wall_offset_) {}
 
-  Node& node() override { return *this; }
+  Node& node() override { return host_; }
 
  private:
   static bool is_origin(const Address& address) { return address == address_of({kOriginHost}); }
@@ -80,9 +86,14 @@ class EdgeProcess final : public Process, private Node {
   [[nodiscard]] bool finished() const override { return shard_.finished(); }
 
   void survey(Instant now, bool draining) {
-    const Coordinator::Survey survey{
-        wall_offset_ + now.time_since_epoch(), {{shard_.stats(), 0, now}}, draining};
-    shard_.update(now, coordinator_.update(now, survey).conditions);
+    Coordinator::Survey survey{
+        wall_offset_ + now.time_since_epoch(), {{shard_.stats(), 0, now}}, draining, url_};
+    host_.measure(now, survey);
+    const Coordinator::Plan plan = coordinator_.update(now, survey);
+    shard_.update(now, plan.conditions);
+    site_.set_event(plan.conditions.event);
+    site_.set_bandwidth(plan.stream_bandwidth);
+    site_.set_route({plan.open_shards, tracking::urls_of(registration_.neighbors()), plan.base});
   }
 
   EventTime wall_offset_;
@@ -92,6 +103,9 @@ class EdgeProcess final : public Process, private Node {
   Coordinator coordinator_;
   Feeder feeder_;
   mixcast::Shard shard_;
+  std::string url_;
+  StreamSite site_;
+  EdgeHost host_;
 };
 
 }  // namespace

@@ -1,6 +1,8 @@
 #include "lab/sim/machine.h"
 
 #include "lab/scenario/facts_of.h"
+#include "lab/sim/slow_loop.h"
+#include "lab/sim/web/tcp.h"
 #include "lab/sim/webrtc/gateway.h"
 
 namespace mixcast::lab {
@@ -20,6 +22,7 @@ Machine::Machine(const World& world, HostId id)
     : id_(id),
       role_(world.hosts[id].role),
       is_relay_(world.hosts[id].behavior == Behavior::kRelay),
+      has_udp_(world.hosts[id].udp),
       random_(random_for(world.scenario, "machine", std::uint64_t{world.options.shuffle} << 32 | id)) {
   zero_ = Instant{random_.between(Duration{1min}, Duration{1000h})};
   if (std::ranges::count(world.options.traced, id) > 0)
@@ -91,9 +94,13 @@ void Machine::take(Desk& desk, const Step& step) {
 void Machine::start(Desk& desk) {
   process_ = desk.launch(desk.world, id_, tick(desk), draw_seed(random_));
   node_ = &process_->node();
-  if (desk.world.has_browsers && desk.world.hosts[id_].client == Client::kNative) {
+  if (desk.world.has_browsers && desk.world.hosts[id_].client == Client::kNative && role_ < Role::kEdge) {
     gateway_ = std::make_unique<webrtc::Gateway>(*node_);
     node_ = gateway_.get();
+  }
+  if (role_ == Role::kOrigin && desk.world.scenario.edges.count > 0) {
+    loop_ = std::make_unique<SlowLoop>(*node_, kServerSendTime, kServerHandshakeTime);
+    node_ = loop_.get();
   }
   settle(desk);
 }
@@ -109,6 +116,7 @@ void Machine::resume(Desk& desk) {
 
 void Machine::end(Desk& desk) {
   process_->finish(tick(desk));
+  loop_.reset();
   gateway_.reset();
   process_.reset();
   hot_ = {};
@@ -154,6 +162,8 @@ void Machine::settle(Desk& desk) {
 
 void Machine::send(Desk& desk, const Transmit& transmit) {
   MIXCAST_CHECK(transmit.size + transmit.omitted <= kMaxDatagram);
+  const bool tcp = web::is_tcp(desk.buffer);
+  if (!has_udp_ && !tcp) return;
   const int ip_bytes = static_cast<int>(transmit.size + transmit.omitted) + transmit.to.header_bytes();
   const Endpoint to = desk.world.network.addresses().inside(endpoint_of(transmit.to));
   const Sent sent = desk.world.network.send(now_, id_, to, ip_bytes);
@@ -161,6 +171,8 @@ void Machine::send(Desk& desk, const Transmit& transmit) {
   Traffic& traffic = desk.tally.traffic;
   role_ == Role::kViewer ? traffic.viewer_sent(now_, ip_bytes) : traffic.server_sent(now_, ip_bytes);
   if (role_ == Role::kEdge) traffic.edge_bytes += ip_bytes;
+  if (role_ == Role::kEdge && tcp) traffic.stream_bytes += ip_bytes;
+  if (role_ == Role::kStaticHost) traffic.page_bytes += ip_bytes;
   if (is_relay_) traffic.relay_bytes += ip_bytes;
   if (role_ == Role::kViewer && sent.waited) traffic.uplink_queue.add(*sent.waited);
   // As an observer outside would count, and the small coded packets too. In a data channel, a handshake or a
@@ -169,7 +181,7 @@ void Machine::send(Desk& desk, const Transmit& transmit) {
   const bool with_tracker =
       role_ == Role::kTracker || (to.host > kOriginHost && to.host <= scenario.origin.trackers);
   const auto size = static_cast<int>(transmit.size + transmit.omitted);
-  const bool plain = !desk.world.has_browsers || !webrtc::is_webrtc(desk.buffer);
+  const bool plain = !desk.world.has_browsers || (!webrtc::is_webrtc(desk.buffer) && !tcp);
   const bool coded =
       transmit.coded || (size >= least_coded_bytes(scenario.stream.bitrate) && !with_tracker && plain);
   if (coded) process_->note_coded(tick(desk), to.host);
@@ -180,7 +192,7 @@ void Machine::send(Desk& desk, const Transmit& transmit) {
 }
 
 void Machine::give_up(Desk& desk, std::string_view why) {
-  constexpr std::array kRoleNames{"origin", "tracker", "viewer", "standby", "edge"};
+  constexpr std::array kRoleNames{"origin", "tracker", "viewer", "standby", "edge", "static host"};
   desk.failure = fmt::format("{} {} is stuck at {:.6f} s: {}", kRoleNames[static_cast<int>(role_)], id_,
                              to_seconds(now_), why);
   end(desk);

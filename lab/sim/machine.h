@@ -47,6 +47,7 @@ class Machine {
 
   std::unique_ptr<Process> process_;
   std::unique_ptr<Node> gateway_;  // Around a native host, if browsers may call.
+  std::unique_ptr<Node> loop_;     // Around an origin with edges, for its CPU. An edge has its own.
   std::unique_ptr<HostTrace> trace_;
   HotMemory hot_;
   Node* node_ = nullptr;
@@ -56,6 +57,7 @@ class Machine {
   HostId id_;
   Role role_;
   bool is_relay_;
+  bool has_udp_;
   bool paused_ = false;
   bool stopping_ = false;
   int idle_wakeups_ = 0;  // In a row, without asking for a later one.

@@ -1,6 +1,9 @@
 #include "lab/sim/slow_loop.h"
 
 #include <algorithm>
+#include <utility>
+
+#include "lab/sim/webrtc/packets.h"
 
 namespace mixcast::lab {
 namespace {
@@ -24,7 +27,8 @@ std::optional<Transmit> SlowLoop::poll_transmit(Instant now, ByteSpan buffer) {
   const auto [transmit, bytes] = std::move(unsent_.front());
   unsent_.pop_front();
   std::ranges::copy(bytes, buffer.begin());
-  free_at_ = now + per_send_;
+  free_at_ = now + per_send_ + std::exchange(owed_, {});
+  worked_ += free_at_ - now;
   return transmit;
 }
 
@@ -35,6 +39,7 @@ Instant SlowLoop::next_wakeup() const {
 void SlowLoop::take_turn(Instant now, ByteSpan buffer) {
   for (int read = 0; read < kReadsPerTurn && !unread_.empty(); ++read, unread_.pop_front()) {
     Unread& next = unread_.front();
+    if (webrtc::opens_channel(next.bytes)) owed_ += per_handshake_;
     node_.handle_datagram(now, {next.from, next.bytes, next.arrived});
   }
   if (now >= node_.next_wakeup()) node_.handle_wakeup(now);

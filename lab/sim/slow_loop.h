@@ -6,11 +6,17 @@
 
 namespace mixcast::lab {
 
+// Measured on real servers: a relay takes 93% of a core for 708 Mbit/s to browsers, with all that it reads,
+// and a tracker 0.76 ms for a browser's join.
+inline constexpr Duration kServerSendTime = 11us;
+inline constexpr Duration kServerHandshakeTime = 760us;
+
 // The real driver's loop on a host whose CPU takes a fixed time to send each datagram. A turn reads a batch,
 // runs the timers and takes what there is to send. The next begins when all of that has left.
 class SlowLoop final : public Node {
  public:
-  SlowLoop(Node& node, Duration per_send) : node_(node), per_send_(per_send) {}
+  SlowLoop(Node& node, Duration per_send, Duration per_handshake = {})
+      : node_(node), per_send_(per_send), per_handshake_(per_handshake) {}
 
   void handle_datagram(Instant now, const Datagram& datagram) override;
   void handle_wakeup(Instant /*now*/) override {}
@@ -18,6 +24,7 @@ class SlowLoop final : public Node {
   [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer) override;
   [[nodiscard]] Instant next_wakeup() const override;
   [[nodiscard]] bool finished() const override { return unsent_.empty() && node_.finished(); }
+  [[nodiscard]] Duration worked() const { return worked_; }
 
  private:
   struct Unread {
@@ -30,6 +37,9 @@ class SlowLoop final : public Node {
 
   Node& node_;
   Duration per_send_;
+  Duration per_handshake_;  // Of a data channel.
+  Duration owed_{};         // For what this turn has read.
+  Duration worked_{};
   Instant free_at_ = kLongAgo;
   std::deque<Unread> unread_;
   std::deque<std::pair<Transmit, Bytes>> unsent_;

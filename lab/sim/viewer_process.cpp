@@ -5,6 +5,7 @@
 #include "lab/scenario/tickets.h"
 #include "lab/sim/hot_viewer.h"
 #include "lab/sim/launch.h"
+#include "lab/sim/web/page.h"
 #include "lab/sim/webrtc/tab.h"
 #include "lab/strategy/ablations.h"
 #include "lab/strategy/rival.h"
@@ -33,6 +34,14 @@ ViewerConfig config_of(const World& world, HostId host) {
   if (!self.uploads) config.max_upload = Rate{};
   if (self.behavior == Behavior::kRelay) config.relay_uplink = self.upload * 0.95;
   return behaving(self.behavior, self.member, random_for(world.scenario, "conduct", host), std::move(config));
+}
+
+// The link lists the edges that the event begins with.
+web::PageConfig page_of(const World& world, HostId host, ViewerConfig viewer) {
+  web::PageConfig page{std::move(viewer),
+                       address_of({static_host(world.scenario, world.hosts[host].region)})};
+  for (HostId edge = 1; edge <= world.scenario.edges.count; ++edge) page.edges.push_back(address_of({edge}));
+  return page;
 }
 
 // Shows all that a viewer does to its judge.
@@ -96,6 +105,8 @@ class ViewerProcess final : public Process {
     if (resting_) config.channel = {};  // Nobody answers it.
     if constexpr (std::is_same_v<ViewerType, RivalViewer>) {
       viewer_.emplace(now.local, world_.crypto, std::move(config), seed_, *world_.rival);
+    } else if constexpr (std::is_same_v<ViewerType, web::Page>) {
+      viewer_.emplace(now.local, world_.crypto, page_of(world_, host_, std::move(config)), seed_);
     } else {
       if (in_browser()) config.held_back = [this](const Address& to) { return tab_->held_back(to); };
       viewer_.emplace(now.local, world_.crypto, std::move(config), seed_);
@@ -140,6 +151,8 @@ class ViewerProcess final : public Process {
 
 std::unique_ptr<Process> start_viewer(World& world, HostId host, const Tick& now, const Seed& seed) {
   if (world.rival != nullptr) return std::make_unique<ViewerProcess<RivalViewer>>(world, host, now, seed);
+  if (world.scenario.edges.count > 0 && world.hosts[host].client != Client::kNative)
+    return std::make_unique<ViewerProcess<web::Page>>(world, host, now, seed);
   return std::make_unique<ViewerProcess<Viewer>>(world, host, now, seed);
 }
 

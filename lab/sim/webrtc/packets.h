@@ -35,6 +35,9 @@ inline constexpr std::array<std::size_t, 10> kFlightsToNativeHost{100, 64,  1200
 inline constexpr std::array<std::size_t, 12> kFlightsToBrowser{100, 64, 100, 64,  1200, 1200,
                                                                600, 70, 90,  180, 130,  60};
 
+// Whether it is the flight that a native host answers with its key exchange and signature.
+constexpr bool opens_channel(ByteView bytes) { return Kind{bytes[0]} == Kind::kHandshake && bytes[3] == 4; }
+
 // Where a packet goes. A real connection has a port of its own. Here a host has one, so it has a number.
 struct Route {
   Address address;

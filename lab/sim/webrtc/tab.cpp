@@ -43,6 +43,7 @@ void Tab::handle_datagram(Instant now, const Datagram& datagram) {
   if (kind == Kind::kClose) switchboard_.handle_close(id);
   if (kind != Kind::kSctp || !connection.association) return;
   Bytes message = connection.association->receive(now, in);
+  if (!message.empty()) heard_ = now;
   // A worker has no stamps from the kernel.
   if (const auto from = message.empty() ? std::nullopt : switchboard_.handle_message(now, id, message))
     viewer_.handle_datagram(now, {.from = *from, .bytes = message, .arrived = now});
@@ -128,6 +129,7 @@ void Tab::handle_flight(Id id, Connection& connection, std::size_t flight) {
   if (flight + 2 < connection.flights.size() || connection.association) return;
   connection.association.emplace(Association::End::kBrowser, outbox_, connection.route);
   connection.repeat_at = now_ + kCheckInterval;
+  heard_ = now_;
   if (const auto to = switchboard_.handle_open(now_, id)) viewer_.note_channel_open(now_, *to);
 }
 

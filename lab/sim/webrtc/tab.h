@@ -11,7 +11,7 @@ namespace mixcast::lab::webrtc {
 // A browser around a viewer. The Switchboard is the real one, so calls, their introducers and their limits
 // are too. Below it, this stands for the page and for Chromium, whose every packet crosses the network.
 //
-// Left out: the time that the page takes to load, and the CPU.
+// Left out: the CPU. The time that the page takes to load is in web::Page.
 class Tab final : public Node, private browser::Connections {
  public:
   Tab(Viewer& viewer, const std::vector<Address>& trackers)
@@ -25,6 +25,8 @@ class Tab final : public Node, private browser::Connections {
   [[nodiscard]] bool finished() const override { return viewer_.finished(); }
 
   [[nodiscard]] std::size_t held_back(const Address& to) const { return switchboard_.held_back(to); }
+  // When a channel last opened or brought a message.
+  [[nodiscard]] Instant heard() const { return heard_; }
 
  private:
   using Id = browser::ConnectionId;
@@ -61,6 +63,7 @@ class Tab final : public Node, private browser::Connections {
   Outbox outbox_;
   Transmit sending_;  // What the viewer is handing over just now.
   Instant now_;
+  Instant heard_ = kLongAgo;
   Instant next_tick_ = kLongAgo;
 };
 

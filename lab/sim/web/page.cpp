@@ -1,0 +1,216 @@
+#include "lab/sim/web/page.h"
+
+#include <fmt/format.h>
+
+#include "protocol/mesh/playback/unpacker.h"
+
+namespace mixcast::lab::web {
+namespace {
+
+constexpr Duration kTick = 50ms;
+constexpr Duration kMeshAfter = 1200ms;
+constexpr Duration kProven = 1000ms;
+constexpr Duration kCutOff = 500ms;
+constexpr Duration kLeastPatience = 1000ms;
+constexpr Duration kPatienceSpread = 4000ms;
+constexpr Duration kLongestSilence = 1100ms;
+constexpr Duration kViewersLeastDelay = 1200ms;
+constexpr Duration kViewersMostDelay = 5000ms;
+// Chromium's work: for the page's script and its first picture, and to start the viewer's worker.
+constexpr Duration kScriptTime = 100ms;
+constexpr Duration kCompileTime = 150ms;
+// Without a picture the page shows a notice. That counts as a `retry_later` when a native viewer would give
+// one.
+constexpr Duration kNoticeAfter = 3500ms;
+
+std::vector<Address>& shuffled(std::vector<Address>& edges, Random& random) {
+  for (std::size_t i = 1; i < edges.size(); ++i) std::swap(edges[i], edges[random.below(i + 1)]);
+  return edges;
+}
+
+}  // namespace
+
+Page::Page(Instant now, const Crypto& crypto, PageConfig config, const Seed& seed)
+    : crypto_(crypto),
+      config_(std::move(config)),
+      seed_(seed),
+      random_(derive_random(crypto, seed, "page")),
+      stream_(client_, *this, {crypto, config_.viewer.channel, true}, shuffled(config_.edges, random_),
+              random_),
+      clicked_(now),
+      download_(client_.get(now, config_.site, std::string{kPagePath})),
+      next_tick_(now + kTick),
+      speak_by_(now + kNoticeAfter),
+      patience_(random_.between(kLeastPatience, kLeastPatience + kPatienceSpread)),
+      mesh_down_(now) {}
+
+void Page::handle_datagram(Instant now, const Datagram& datagram) {
+  if (!is_tcp(datagram.bytes)) {
+    if (tab_) tab_->handle_datagram(now, datagram);
+    return;
+  }
+  client_.handle_packet(now, datagram);
+  load(now);
+  stream_.read(now);
+}
+
+void Page::handle_wakeup(Instant now) {
+  if (tab_ && now >= tab_->next_wakeup()) tab_->handle_wakeup(now);
+  if (stopped_) return;
+  if (now >= splicer_.next_due()) splicer_.advance(now);
+  if (now < next_tick_) return;
+  next_tick_ = now + kTick;
+  client_.tick(now);
+  if (!viewer_ && now >= code_ready_) start_viewer(now);
+  if (now >= loaded_) steer(now);
+  if (now < speak_by_) return;
+  events_.emplace_back(RetryLater{.after = 1s});
+  speak_by_ = now + 1s - kTick;
+}
+
+void Page::handle_stop(Instant now) {
+  stopped_ = true;
+  stream_.close(now);
+  if (download_) client_.close(*std::exchange(download_, {}));
+  if (tab_) tab_->handle_stop(now);
+}
+
+std::optional<Transmit> Page::poll_transmit(Instant now, ByteSpan buffer) {
+  if (const auto transmit = tab_ ? tab_->poll_transmit(now, buffer) : std::nullopt) return transmit;
+  if (viewer_ && !stopped_) follow_viewer(now);
+  for (; !spliced_.empty(); spliced_.pop_front()) {
+    const SegmentId id = std::get<Played>(spliced_.front()).segment.id;
+    if (const auto last = std::exchange(last_played_, id); last && id > *last + 1)
+      events_.emplace_back(Skipped{*last + 1, id - 1});
+    events_.push_back(std::move(spliced_.front()));
+    speak_by_ = now + kNoticeAfter;
+  }
+  return client_.poll_transmit(now, buffer);
+}
+
+Instant Page::next_wakeup() const {
+  const Instant own = stopped_ ? kNever : std::min(next_tick_, splicer_.next_due());
+  return tab_ ? std::min(own, tab_->next_wakeup()) : own;
+}
+
+std::optional<ViewerEvent> Page::poll_event() {
+  if (events_.empty()) return std::nullopt;
+  ViewerEvent event = std::move(events_.front());
+  events_.pop_front();
+  return event;
+}
+
+std::string Page::query(Instant now) const {
+  std::vector<std::string> options{position(now)};
+  if (!config_.viewer.ticket.empty()) options.push_back("ticket=" + config_.viewer.ticket);
+  if (!is_cut_off(now) && viewer_->neighbors().size() > 0) options.emplace_back("tracked=1");
+  return fmt::format("{}", fmt::join(options, "&"));
+}
+
+std::string Page::position(Instant now) const {
+  const RungChoice::Offer* wanted = choice_.find(choice_.wanted());
+  if (const auto next = splicer_.wanted(now)) {
+    const auto [id, rung] = *next;
+    if (rung == kWholeStream) return fmt::format("from={}", id);
+    if (id == cut_at_ && wanted != nullptr) return fmt::format("switch={}&rung={}", id, wanted->name);
+    if (const auto* same = choice_.find(rung)) return fmt::format("from={}&rung={}", id, same->name);
+  }
+  return fmt::format("max_height={}", wanted != nullptr ? wanted->height : config_.viewer.rung.max_height);
+}
+
+void Page::handle_bandwidth(Instant now, Rung rung, Rate bandwidth) {
+  MIXCAST_TRACE("page.downlink_full", {"kbps", bandwidth});
+  hurries_ = choice_.note_bandwidth(now, rung, bandwidth) || hurries_;
+  steer_rung(now);
+}
+
+void Page::handle_video(Instant now, const Body& body, Duration age) {
+  if (body.header().size == 0) return;
+  splicer_.set_fixed_delay(stream_.fixed_delay());
+  std::deque<ViewerEvent> versions;
+  Unpacker unpacker{versions};
+  unpacker.play(now, body, age, now, SwitchReason::kChoice);
+  unpacker.flush(now);
+  for (ViewerEvent& version : versions) {
+    auto& played = std::get<Played>(version);
+    events_.emplace_back(
+        Decoded{.segment = played.segment.id, .flight = played.age, .age = played.age, .rung = played.rung});
+    splicer_.from_edge(now, std::move(played));
+  }
+}
+
+// The page's first bytes connect to an edge.
+void Page::load(Instant now) {
+  while (const auto message = download_ ? client_.read(*download_) : std::nullopt) {
+    if (Message{message->front()} == Message::kHead) {
+      if (!wants_code_) client_.preconnect(now, config_.edges.front());
+      continue;
+    }
+    const bool failed = client_.has_failed(*download_);
+    client_.close(*std::exchange(download_, {}));
+    if (failed) {
+      download_ = client_.get(now, config_.site, std::string{wants_code_ ? kCodePath : kPagePath});
+    } else if (wants_code_) {
+      code_ready_ = now + kCompileTime;
+    } else {
+      next_tick_ = loaded_ = now + kScriptTime;
+    }
+  }
+}
+
+void Page::start_viewer(Instant now) {
+  ViewerConfig config = config_.viewer;
+  config.trackers.insert(config.trackers.begin(), stream_.trackers().begin(), stream_.trackers().end());
+  config.least_delay = kViewersLeastDelay;
+  config.most_delay = kViewersMostDelay;
+  config.startup = now - clicked_;
+  config.held_back = [this](const Address& to) { return tab_->held_back(to); };
+  viewer_.emplace(now, crypto_, config, seed_);
+  tab_.emplace(*viewer_, config.trackers);
+}
+
+// The viewer's stream ends at a break, and the next begins with a keyframe.
+void Page::follow_viewer(Instant now) {
+  while (auto event = viewer_->poll_event()) {
+    if (std::holds_alternative<Decoded>(*event)) events_.push_back(*event);
+    if (std::holds_alternative<Skipped>(*event)) {
+      mesh_follows_.reset();
+      mesh_played_ = kLongAgo;
+    }
+    auto* played = std::get_if<Played>(&*event);
+    if (played == nullptr) continue;
+    mesh_played_ = now;
+    if (!mesh_follows_ && !played->segment.keyframe) continue;
+    const auto follows = std::exchange(mesh_follows_, played->segment.id);
+    splicer_.from_mesh(now, std::move(*played), follows);
+  }
+}
+
+void Page::steer(Instant now) {
+  const bool has_no_head_start = stream_.refused() || now - loaded_ > kMeshAfter;
+  if ((last_played_ || has_no_head_start) && !std::exchange(wants_code_, true))
+    download_ = client_.get(now, config_.site, std::string{kCodePath});
+  const bool live = now - mesh_played_ <= kLongestSilence;
+  if (live) mesh_live_ = now;
+  if (!live || is_cut_off(now)) mesh_down_ = now;
+  if (stream_.connected() ? now - mesh_down_ > kProven && splicer_.mesh_suffices(now) : mesh_down_ < now)
+    mesh_carries_ = true;
+  if (mesh_carries_) choice_.cap_at(now, splicer_.rung());
+  if (is_cut_off(now) || now - mesh_live_ > patience_) mesh_carries_ = false;
+  mesh_carries_ ? stream_.close(now) : stream_.open(now, last_played_ ? 2 : 1);
+  steer_rung(now);
+}
+
+void Page::steer_rung(Instant now) {
+  if (stream_.rung() == kWholeStream) return;
+  choice_.advance(now, stream_.rung());
+  const Rung wanted = choice_.wanted();
+  if (wanted == kWholeStream) return;
+  hurries_ = hurries_ && wanted != stream_.rung();
+  if (hurries_) cut_at_ = splicer_.cut();
+  hurries_&& cut_at_ ? stream_.reconnect(now) : stream_.change_rung(now, wanted, choice_.find(wanted)->name);
+}
+
+bool Page::is_cut_off(Instant now) const { return !tab_ || now - tab_->heard() > kCutOff; }
+
+}  // namespace mixcast::lab::web

@@ -1,0 +1,81 @@
+#pragma once
+
+#include "lab/sim/web/edge_stream.h"
+#include "lab/sim/web/splicer.h"
+#include "lab/sim/webrtc/tab.h"
+
+namespace mixcast::lab::web {
+
+struct PageConfig {
+  ViewerConfig viewer;
+  Address site;                // The static host of the page and its code.
+  std::vector<Address> edges;  // Those in the link.
+};
+
+// The watch page, from the click on, with an empty cache: web/index.js and web/stream/supply.js, rule for
+// rule. It plays an edge's HTTP stream, loads the viewer behind the first picture, and goes over to the mesh.
+class Page final : public Node, private EdgeStream::Owner {
+ public:
+  Page(Instant now, const Crypto& crypto, PageConfig config, const Seed& seed);
+
+  void handle_datagram(Instant now, const Datagram& datagram) override;
+  void handle_wakeup(Instant now) override;
+  void handle_stop(Instant now) override;
+  [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer) override;
+  [[nodiscard]] Instant next_wakeup() const override;
+  [[nodiscard]] bool finished() const override { return stopped_ && (!tab_ || tab_->finished()); }
+
+  // What the person sees, whichever way the video has come.
+  [[nodiscard]] std::optional<ViewerEvent> poll_event();
+  [[nodiscard]] ViewerStats take_stats() { return viewer_ ? viewer_->take_stats() : ViewerStats{}; }
+
+ private:
+  [[nodiscard]] std::string query(Instant now) const override;
+  void handle_video(Instant now, const Body& body, Duration age) override;
+  void handle_ladder(std::vector<RungChoice::Offer> rungs, Rung base) override {
+    choice_.set_ladder(std::move(rungs), base);
+  }
+  void handle_bandwidth(Instant now, Rung rung, Rate bandwidth) override;
+
+  void load(Instant now);
+  void start_viewer(Instant now);
+  void follow_viewer(Instant now);
+  void steer(Instant now);
+  void steer_rung(Instant now);
+  [[nodiscard]] std::string position(Instant now) const;
+  [[nodiscard]] bool is_cut_off(Instant now) const;
+
+  const Crypto& crypto_;
+  PageConfig config_;
+  Seed seed_;
+  Random random_;
+  std::deque<ViewerEvent> events_;
+  std::deque<ViewerEvent> spliced_;
+  Client client_;
+  EdgeStream stream_;
+  Splicer splicer_{spliced_};
+  RungChoice choice_{config_.viewer.rung.max_height};
+  std::optional<Viewer> viewer_;
+  std::optional<webrtc::Tab> tab_;
+
+  Instant clicked_;
+  std::optional<Client::Request> download_;
+  Instant loaded_ = kNever;  // When its script runs.
+  bool wants_code_ = false;
+  Instant code_ready_ = kNever;
+  Instant next_tick_;
+  Instant speak_by_;
+  std::optional<SegmentId> last_played_;
+  bool stopped_ = false;
+
+  Duration patience_;
+  std::optional<SegmentId> mesh_follows_;
+  Instant mesh_played_ = kLongAgo;
+  Instant mesh_live_ = kLongAgo;
+  Instant mesh_down_;
+  bool mesh_carries_ = false;
+  bool hurries_ = false;
+  std::optional<SegmentId> cut_at_;
+};
+
+}  // namespace mixcast::lab::web

@@ -1,0 +1,159 @@
+#include "lab/sim/web/splicer.h"
+
+#include <algorithm>
+
+#include "base/trace.h"
+
+namespace mixcast::lab::web {
+namespace {
+
+constexpr double kStretch = 0.08;
+constexpr Duration kHurry = 1800ms;
+constexpr Duration kHurryCushion = 450ms;
+constexpr Duration kLongestLead = 1500ms;
+constexpr Duration kMostDelay = 5000ms;
+constexpr Duration kStreamDelay = 1200ms;
+constexpr Duration kFarBehind = 1000ms;
+constexpr Duration kOldest = 5300ms;
+constexpr Duration kGapWait = 1000ms;
+constexpr Duration kSameMoment = 15ms;
+constexpr Duration kLongestSilence = 1100ms;
+constexpr Duration kOtherRungLead = 60ms;
+constexpr Duration kMeshPause = 200ms;
+constexpr Duration kMostLadderDelay = 2700ms;
+
+}  // namespace
+
+void Splicer::from_edge(Instant now, Played played) {
+  const Instant born = now - played.age;
+  edge_clock_ = played.segment.born.time_since_epoch() - born.time_since_epoch();
+  edge_id_ = played.segment.id;
+  edge_came_ = now;
+  if (played.segment.keyframe && played.rung != kWholeStream) {
+    const Instant before = std::exchange(switch_point_, born);
+    if (before != kLongAgo && born - before > kMeshPause) switch_interval_ = born - before;
+  }
+  add(now, {.played = std::move(played), .born = born, .came = now});
+}
+
+void Splicer::from_mesh(Instant now, Played played, std::optional<SegmentId> follows) {
+  const Instant born =
+      edge_clock_ ? Instant{played.segment.born.time_since_epoch() - *edge_clock_} : now - played.age;
+  mesh_delay_ = now - born;
+  mesh_came_ = now;
+  mesh_rung_ = played.rung;
+  if (!follows) mesh_began_ = now;
+  add(now, {.played = std::move(played), .born = born, .came = now, .from_mesh = true, .follows = follows});
+}
+
+void Splicer::advance(Instant now) {
+  next_due_ = kNever;
+  while (!queue_.empty()) {
+    const Queued& first = queue_.begin()->second;
+    const bool fits = !last_ || (first.id() > last_->id() &&
+                                 (first.played.segment.keyframe || first.played.rung == rung()));
+    if (const Instant due = fits ? due_at(now, first) : now; due - now >= 1ms) {
+      next_due_ = due;
+      return;
+    }
+    Queued next = std::move(queue_.extract(queue_.begin()).mapped());
+    if (fits && is_playable(now, next)) play(now, std::move(next));
+  }
+}
+
+std::optional<SegmentId> Splicer::cut() {
+  std::optional<SegmentId> id;
+  for (const auto& [key, each] : queue_) {
+    if (each.played.segment.keyframe && !each.from_mesh) id = each.id();
+  }
+  std::erase_if(queue_,
+                [&](const auto& each) { return id && each.second.id() >= *id && !each.second.from_mesh; });
+  return id;
+}
+
+bool Splicer::playing(Instant now) const { return now - played_at_ < kLongestSilence; }
+
+bool Splicer::mesh_suffices(Instant now) const {
+  return mesh_flows(now) && mesh_rung_ == rung() && mesh_delay_ <= delay_ + kSameMoment;
+}
+
+std::optional<std::pair<SegmentId, Rung>> Splicer::wanted(Instant now) const {
+  if (!last_) return std::nullopt;
+  const Queued* newest = &*last_;
+  for (const auto& [key, next] : queue_) {
+    if (next.id() == newest->id() + 1 &&
+        (next.played.segment.keyframe || next.played.rung == newest->played.rung))
+      newest = &next;
+  }
+  return now - newest->born < kOldest ? std::optional{std::pair{newest->id() + 1, newest->played.rung}}
+                                      : std::nullopt;
+}
+
+void Splicer::add(Instant now, Queued segment) {
+  const SegmentId id = segment.id();
+  if (last_ && segment.born - last_->born > kOldest) last_.reset();
+  if (last_ && id <= last_->id()) return;
+  const bool from_edge = !segment.from_mesh;
+  queue_.try_emplace({id, from_edge}, std::move(segment));
+  const auto mesh = queue_.find({id, false});
+  const auto edge = queue_.find({id, true});
+  if (mesh != queue_.end() && edge != queue_.end() && mesh->second.played.rung == edge->second.played.rung)
+    queue_.erase(edge);
+  advance(now);
+}
+
+bool Splicer::mesh_flows(Instant now) const { return now - mesh_came_ < kLongestSilence; }
+
+Duration Splicer::target(Instant now) const {
+  const Duration own =
+      fixed_delay_ > 0ms ? fixed_delay_ : std::min(kStreamDelay + switch_interval_, kMostLadderDelay);
+  const Duration mesh = mesh_delay_ + (mesh_rung_ == rung() ? 0ms : kOtherRungLead);
+  return std::min(mesh_flows(now) ? mesh : own, kMostDelay);
+}
+
+bool Splicer::goes_on(const Queued& next) const {
+  return last_ && (next.id() == last_->id() + 1 || next.follows == last_->id());
+}
+
+// The player drops what is too old, wherever it comes from.
+bool Splicer::is_playable(Instant now, const Queued& next) const {
+  if (now - next.born > (next.from_mesh ? kMaxDelay : kOldest)) return false;
+  return next.from_mesh || goes_on(next) ||
+         (next.played.segment.keyframe && (!last_ || next.born > last_->born));
+}
+
+Instant Splicer::due_at(Instant now, const Queued& next) {
+  if (next.from_mesh && !goes_on(next))
+    return last_ && edge_id_ < next.id() ? std::min(next.came, edge_came_) + kGapWait : now;
+  if (next.from_mesh && following_) return now;
+  if (!last_) return next.born + std::min(fixed_delay_, kMostDelay) - kLongestLead;
+  if (now - began_ < kHurry && delay_ > target(now) + kFarBehind &&
+      now - queue_.rbegin()->second.born + kHurryCushion < target(now))
+    delay_ = target(now);
+  const Instant due = next.born + delay_ - (next.from_mesh ? kSameMoment : 0ms);
+  const bool leaves_mesh = last_->from_mesh && !next.from_mesh && next.played.rung != rung();
+  return leaves_mesh ? std::max(due, mesh_came_ + kMeshPause) : due;
+}
+
+void Splicer::play(Instant now, Queued segment) {
+  const Duration length = last_ ? std::clamp<Duration>(segment.born - last_->born, 0ms, 1s) : 0ms;
+  const Duration glide = from_ms(kStretch * to_ms(length));
+  const bool has_met = now - segment.came < kSameMoment && now - mesh_began_ > kHurry;
+  const bool follows = segment.from_mesh && (following_ || has_met || !goes_on(segment));
+  segment.played.age = now - segment.born;
+  segment.played.latest = now;
+  if (std::exchange(following_, follows) != follows || !goes_on(segment) || segment.played.rung != rung() ||
+      std::chrono::abs(segment.played.age - last_->played.age) > 50ms)
+    MIXCAST_TRACE("page.spliced", {"segment", segment.id()}, {"from_mesh", segment.from_mesh},
+                  {"rung", segment.played.rung}, {"following", follows}, {"goes_on", goes_on(segment)},
+                  {"age_ms", segment.played.age});
+  const Duration delay =
+      follows || !last_ ? segment.played.age : std::max(delay_, segment.came - segment.born);
+  delay_ = std::min(delay + std::clamp(target(now) - delay, -glide, glide), kMostDelay);
+  if (!playing(now)) began_ = now;
+  played_at_ = now;
+  events_.emplace_back(segment.played);
+  last_ = std::move(segment);
+}
+
+}  // namespace mixcast::lab::web

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "protocol/mesh/viewer_types.h"
+
+namespace mixcast::lab::web {
+
+// web/stream/splicer.js, rule for rule: one paced stream of an edge's segments and the mesh's.
+class Splicer {
+ public:
+  explicit Splicer(std::deque<ViewerEvent>& events) : events_(events) {}
+
+  void set_fixed_delay(Duration delay) { fixed_delay_ = delay; }
+  // Its age is by the edge's clock.
+  void from_edge(Instant now, Played played);
+  // `follows` is the number before it, unless the viewer had a break.
+  void from_mesh(Instant now, Played played, std::optional<SegmentId> follows);
+  void advance(Instant now);
+  // Forgets what an edge has brought from its newest unplayed keyframe on, and tells that one's number.
+  std::optional<SegmentId> cut();
+
+  [[nodiscard]] Instant next_due() const { return next_due_; }
+  [[nodiscard]] bool playing(Instant now) const;
+  [[nodiscard]] bool mesh_suffices(Instant now) const;
+  // The first segment that is missing, if it could still be played, and the rung of the one before it.
+  [[nodiscard]] std::optional<std::pair<SegmentId, Rung>> wanted(Instant now) const;
+  [[nodiscard]] Rung rung() const { return last_ ? last_->played.rung : kWholeStream; }
+
+ private:
+  struct Queued {
+    Played played;
+    Instant born;
+    Instant came;
+    bool from_mesh = false;
+    std::optional<SegmentId> follows;
+
+    [[nodiscard]] SegmentId id() const { return played.segment.id; }
+  };
+
+  void add(Instant now, Queued segment);
+  [[nodiscard]] bool mesh_flows(Instant now) const;
+  [[nodiscard]] Duration target(Instant now) const;
+  [[nodiscard]] bool goes_on(const Queued& next) const;
+  [[nodiscard]] bool is_playable(Instant now, const Queued& next) const;
+  [[nodiscard]] Instant due_at(Instant now, const Queued& next);
+  void play(Instant now, Queued segment);
+
+  std::deque<ViewerEvent>& events_;
+  std::map<std::pair<SegmentId, bool>, Queued> queue_;  // By number, and whether it is an edge's.
+  std::optional<Queued> last_;
+  Duration delay_{};
+  Duration fixed_delay_{};
+  bool following_ = true;
+  Instant next_due_ = kNever;
+  Instant played_at_ = kLongAgo;
+  Instant began_ = kLongAgo;
+  std::optional<Duration> edge_clock_;  // From our clock to the event's.
+  SegmentId edge_id_ = -1;
+  Instant edge_came_ = kLongAgo;
+  Instant switch_point_ = kLongAgo;
+  Duration switch_interval_{};
+  Rung mesh_rung_ = kWholeStream;
+  Duration mesh_delay_{};
+  Instant mesh_came_ = kLongAgo;
+  Instant mesh_began_ = kLongAgo;
+};
+
+}  // namespace mixcast::lab::web
