@@ -6,7 +6,7 @@ namespace mixcast::standby {
 namespace {
 
 // 1, 2 and 4 had fewer fields.
-enum Kind : std::uint8_t { kNumbers, kNotes = 3, kSegment = 5, kPushed };
+enum Kind : std::uint8_t { kNumbers, kNotes = 3, kSegment = 5, kPushed, kPiece = 16 };
 enum Flag : std::uint8_t {
   kKeyframe = 1,
   kDealt = 2,
@@ -144,6 +144,11 @@ Bytes encode(const Notes& notes) {
 
 // As a copy that has its ChunkMark, if any, in place of media.
 Bytes encode(const Dealt& dealt) {
+  if (!dealt.piece_note.empty()) {
+    Bytes bytes(1 + dealt.piece_note.size(), kPiece);
+    std::ranges::copy(dealt.piece_note, bytes.begin() + 1);
+    return bytes;
+  }
   Bytes bytes = encode(Copy{{.id = dealt.id, .dealing = dealt.dealing}});
   bytes.front() = kPushed;
   if (dealt.dealing.chunk) append_chunk_mark(bytes, *dealt.dealing.chunk);
@@ -169,6 +174,12 @@ std::optional<CopyMessage> decode_copy_message(ByteView bytes) {
       if (Reader mark{segment.media}; mark.remaining() == kChunkMarkBytes)
         dealt.dealing.chunk = read_chunk_mark(mark);
       message = dealt;
+      break;
+    }
+    case kPiece: {
+      const ByteView note = in.bytes(in.remaining());
+      message = Dealt{.piece_note{note.begin(), note.end()}};
+      if (note.empty()) in.reject();
       break;
     }
     default:

@@ -19,6 +19,7 @@ struct Copy {
 struct Dealt {
   SegmentId id = 0;
   Dealing dealing;
+  Bytes piece_note;  // Instead of those, in a ladder. Only an Origin reads it.
 };
 
 // What partners say on a link for copies: the numbers that the sender holds, a segment, that one was pushed,

@@ -80,6 +80,7 @@ class Partnership final : public Node {
   }
   void await_relief(Instant now);
   void take_copies(Instant now);
+  void tell_of_pieces();
   void examine(Instant now);
   [[nodiscard]] bool may_trail(Instant now);
   [[nodiscard]] bool ends_short_of(Term term);

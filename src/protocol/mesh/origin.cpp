@@ -147,12 +147,33 @@ void Origin::follow(Instant now, const Segment& segment) {
   }
 }
 
+std::vector<Bytes> Origin::take_piece_notes() {
+  std::vector<Bytes> notes;
+  for (const auto& swarm : swarms_)
+    std::ranges::transform(swarm->take_notes(), std::back_inserter(notes), &PieceNote::encode);
+  return notes;
+}
+
+void Origin::handle_piece_note(Instant now, ByteView encoded) {
+  auto note = PieceNote::decode(encoded);
+  if (!note || note->rung == kWholeStream || note->rung > ladder_.size()) return;
+  OriginSwarm& swarm = swarm_for(note->rung);
+  if (!ready()) {
+    swarm.stand_by(std::move(*note));
+  } else if (next_knock_ != kNever) {
+    swarm.pass_on(now, announcer_.event_time(now), *note);
+  }
+}
+
 void Origin::start_afresh(Instant birth, Instant patience_ends) {
   await_roots_until_ = patience_ends;
   withheld_until_ = announcer_.event_time(birth);
 }
 
 void Origin::retire(Instant now) {
+  for (const auto& swarm : swarms_) {
+    if (ready()) swarm->flush(now, context(now));
+  }
   announcer_.retire();
   next_knock_ = now;
 }

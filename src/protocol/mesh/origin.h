@@ -57,6 +57,9 @@ class Origin final : public Node {
   void follow(SegmentId id, const Dealing& dealing) {
     if (dealing.chunk && !ready()) chunker_.align(id, *dealing.chunk);
   }
+  // In a ladder: the encoded PieceNotes for its partners, and one from a partner.
+  [[nodiscard]] std::vector<Bytes> take_piece_notes();
+  void handle_piece_note(Instant now, ByteView encoded);
   // For one that is elected. See Announcer.
   void appoint(Instant now, const Appointment& appointment) { announcer_.appoint(now, appointment); }
   void leap(Instant now) { announcer_.leap(now); }

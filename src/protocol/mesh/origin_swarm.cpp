@@ -18,6 +18,10 @@ constexpr Duration kFairWindow = 2s;
 constexpr Duration kVisit = 2s;
 // A rung whose video has stopped for this long, while the stream goes on, is closed.
 constexpr Duration kDeadRung = 2s;
+// By then a retired origin's roots have moved.
+constexpr Duration kSwitchover = 2500ms;
+// An origin without partners is never asked for its notes.
+constexpr std::size_t kMaxNotes = 64;
 
 wire::SegmentHeader header_of(const Segment& segment, const Dealing& dealing) {
   wire::SegmentHeader header{.id = segment.id,
@@ -77,8 +81,10 @@ void OriginSwarm::publish(Instant now, const Segment& segment, const Version& ve
 void OriginSwarm::push_pieces(Instant now, Context context) {
   const Duration newest = std::exchange(context.waited, waited_);
   while (auto piece = packer_.poll(now)) {
-    piece->id = next_serial(piece->id, context);
+    if (last_spread_ == 0 && piece->id == newest_.end) sends_pieces_until_ = now + kSwitchover;
+    piece->id = piece->id == newest_.end ? newest_.serial + 1 : next_serial(piece->id, context);
     publish(now, *piece, context);
+    note_piece(now, *piece);
     waited_ = newest;
   }
 }
@@ -86,6 +92,27 @@ void OriginSwarm::push_pieces(Instant now, Context context) {
 void OriginSwarm::flush(Instant now, const Context& context) {
   packer_.flush();
   push_pieces(now, context);
+  if (newest_.rung != kWholeStream) notes_.push_back(newest_);
+}
+
+void OriginSwarm::note_piece(Instant now, const Segment& piece) {
+  newest_ = {rung(), piece.id, PieceIndex::read(piece.media).end(), stream_rate_};
+  const HeldSegment* sent = now < sends_pieces_until_ ? store_.find(piece.id) : nullptr;
+  if ((sent == nullptr && !piece.keyframe) || notes_.size() >= kMaxNotes) return;
+  PieceNote& note = notes_.emplace_back(newest_);
+  if (sent != nullptr) note.whole.assign(sent->body()->whole().begin(), sent->body()->whole().end());
+}
+
+void OriginSwarm::stand_by(PieceNote note) {
+  note.whole = {};
+  newest_ = std::move(note);
+  stream_rate_ = newest_.stream_rate;
+  expect_stream();
+}
+
+void OriginSwarm::pass_on(Instant now, EventTime clock, const PieceNote& note) {
+  Reader in{note.whole};
+  if (auto body = Body::read(channel_, in)) push(now, clock, std::move(*body));
 }
 
 void OriginSwarm::end(Instant now, Segment marker, const Context& context) {
@@ -146,7 +173,7 @@ Dealing OriginSwarm::deal(Instant now, const Segment& segment, const Context& co
 void OriginSwarm::recall_rate() {
   const Rate rate = polled_rate(neighbors_.all());
   policy_.expect_rate(rate);
-  rate_known_ = rate > Rate{};
+  rate_known_ = std::max(rate, newest_.stream_rate) > Rate{};
 }
 
 Rate OriginSwarm::measure_rate(const Segment& segment) {
@@ -167,10 +194,14 @@ Rate OriginSwarm::measure_rate(const Segment& segment) {
 }
 
 void OriginSwarm::spread(Instant now, EventTime clock, const Segment& segment, const Dealing& dealing) {
-  const wire::SegmentHeader header = header_of(segment, dealing);
-  HeldSegment* held = store_.add(now, channel_, header, now - (clock - segment.born));
+  push(now, clock, Body::sign(channel_, key_, header_of(segment, dealing), segment, dealing));
+}
+
+void OriginSwarm::push(Instant now, EventTime clock, Body body) {
+  const wire::SegmentHeader header = body.header();
+  HeldSegment* held = store_.add(now, channel_, header, now - (clock - body.born()));
   if (held == nullptr) return;
-  held->set_body(Body::sign(channel_, key_, header, segment, dealing));
+  held->set_body(std::move(body));
   held->set_seals(seal_rows(channel_, key_, header, *held->body()));
   store_.note_verified(now, *held);
   exchange_.release(now, *held);

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include "protocol/mesh/ladder/packer.h"
+#include "protocol/mesh/ladder/piece_note.h"
 #include "protocol/mesh/supply/exchange.h"
 #include "protocol/mesh/supply/origin_policy.h"
 #include "protocol/mesh/supply/surplus.h"
@@ -37,6 +38,10 @@ class OriginSwarm {
   void push_pieces(Instant now, Context context);
   void flush(Instant now, const Context& context);
   void end(Instant now, Segment marker, const Context& context);
+  // A partner's note, for a standby and for a retired origin.
+  void stand_by(PieceNote note);
+  void pass_on(Instant now, EventTime clock, const PieceNote& note);
+  [[nodiscard]] std::vector<PieceNote> take_notes() { return std::exchange(notes_, {}); }
 
   void handle_datagram(Instant now, const Datagram& datagram);
   void tick(Instant now);
@@ -56,6 +61,8 @@ class OriginSwarm {
   [[nodiscard]] SegmentId next_serial(SegmentId number, const Context& context) const;
   [[nodiscard]] Dealing deal(Instant now, const Segment& segment, const Context& context);
   [[nodiscard]] Rate measure_rate(const Segment& segment);
+  void push(Instant now, EventTime clock, Body body);
+  void note_piece(Instant now, const Segment& piece);
   void part_with_idlers(Instant now);
 
   const EventKey& key_;
@@ -68,6 +75,9 @@ class OriginSwarm {
   std::function<void(const Body&)> on_signed_;
 
   SegmentId last_spread_ = 0;
+  PieceNote newest_;  // Our own, or before the first of those a partner's.
+  std::vector<PieceNote> notes_;
+  Instant sends_pieces_until_ = kLongAgo;
   Duration waited_{};  // The most of any version in the packer.
   wire::Lane next_lane_ = 0;
   std::deque<std::pair<EventTime, std::size_t>> recent_sizes_;
