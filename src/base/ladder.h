@@ -17,6 +17,11 @@ struct RungInfo {
   bool operator==(const RungInfo&) const = default;
 };
 
+// The rung without video, which a ladder has if its show has audio and fewer than kMaxRungs programs. It
+// follows the rungs that the show began with. No viewer gets it without asking.
+inline constexpr std::string_view kAudioRungName = "audio";
+inline bool is_audio(const RungInfo& rung) { return rung.name == kAudioRungName; }
+
 // One show in several qualities, highest first. An event with one quality has an empty ladder.
 using Ladder = std::vector<RungInfo>;
 

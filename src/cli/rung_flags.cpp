@@ -19,6 +19,8 @@ void add_rung_names(CLI::App& command, std::vector<std::string>& names) {
     for (const std::string& name : given) {
       if (std::ranges::count(given, checked(name)) > 1)
         throw CLI::ValidationError{"--rung", name + " is given twice"};
+      if (name == kAudioRungName)
+        throw CLI::ValidationError{"--rung", name + " is the name of the rung without video; choose another"};
     }
     names = given;
   };

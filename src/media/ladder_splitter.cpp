@@ -41,6 +41,10 @@ std::optional<LadderSplitter::Split> LadderSplitter::poll(Instant now) {
   Split split = std::move(splits_.front());
   splits_.pop_front();
   if (split.ladder) rungs_out_ = split.ladder->size();
+  // Until here they are in the programs' order, with the one without video last.
+  split.versions.resize(kMaxRungs + 1);
+  const auto audio = std::ranges::find_if(ladder_, is_audio) - ladder_.begin();
+  std::rotate(split.versions.begin() + audio, split.versions.end() - 1, split.versions.end());
   split.versions.resize(rungs_out_);
   for (Version& version : split.versions) version.size = version.media.size();
   return split;
@@ -59,7 +63,8 @@ void LadderSplitter::read(Instant now, const TsPacket& packet, Split& split) {
   filter_.observe(packet);
   if (filter_.programs() == 1 && ladder_.empty()) return;
   const PacketReading& reading = reader_.add(packet);
-  split.versions.resize(kMaxRungs);
+  split.versions.resize(kMaxRungs + 1);
+  filter_.filter(packet, kWholeStream, split.versions.back().media);
   for (Rung rung = kTopRung; rung <= kMaxRungs; ++rung)
     filter_.filter(packet, rung, split.versions[rung - kTopRung].media);
   const Rung rung = filter_.rung_of(packet.pid());
@@ -122,10 +127,14 @@ std::optional<std::string> LadderSplitter::flaw() const {
 
 Ladder LadderSplitter::describe() const {
   Ladder ladder = ladder_;
-  for (std::size_t i = 0; i < std::min<std::size_t>(filter_.videos().size(), kMaxRungs); ++i) {
-    if (i == ladder.size()) ladder.push_back({i < names_.size() ? names_[i] : fmt::format("r{}", i)});
-    if (const int height = height_of(filter_.videos()[i]); height != 0) ladder[i].height = height;
+  for (std::size_t i = 0, place = 0; i < filter_.videos().size(); ++i, ++place) {
+    if (place < ladder.size() && is_audio(ladder[place])) ++place;
+    if (place == kMaxRungs) break;
+    if (place == ladder.size()) ladder.push_back({i < names_.size() ? names_[i] : fmt::format("r{}", i)});
+    if (const int height = height_of(filter_.videos()[i]); height != 0) ladder[place].height = height;
   }
+  if (filter_.has_audio() && ladder.size() < kMaxRungs && std::ranges::none_of(ladder, is_audio))
+    ladder.push_back({std::string{kAudioRungName}});
   return ladder;
 }
 

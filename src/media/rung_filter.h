@@ -14,12 +14,13 @@ class RungFilter {
  public:
   // For every packet, before any other use of it.
   void observe(const TsPacket& packet);
-  // Appends what that rung has of the packet, if anything.
+  // Appends what that rung has of the packet, if anything. kWholeStream stands for the rung without video.
   void filter(const TsPacket& packet, Rung rung, Bytes& out) const;
 
   // The video of each program that has some. A track that several share counts once.
   [[nodiscard]] const std::vector<ElementaryStream>& videos() const { return videos_; }
   [[nodiscard]] std::size_t programs() const { return tables_.programs().size(); }
+  [[nodiscard]] bool has_audio() const { return tables_.first(ElementaryStream::Kind::kAudio) != nullptr; }
   // Whether all their tables have come.
   [[nodiscard]] bool complete() const { return tables_.complete(); }
   // kWholeStream if the PID is no rung's video.

@@ -61,7 +61,7 @@ struct Splitting {
 TEST(LadderSplitter, SwitchingAtEverySwitchPointGivesEachPictureOnceAndAllSound) {
   const Bytes stream = encode_ladder();
   const Splitting run{stream, {"large", "medium", "small"}};
-  EXPECT_EQ(run.splits.at(0).ladder, (Ladder{{"large", 144}, {"medium", 96}, {"small", 48}}));
+  EXPECT_EQ(run.splits.at(0).ladder, (Ladder{{"large", 144}, {"medium", 96}, {"small", 48}, {"audio", 0}}));
   ASSERT_EQ(run.switch_points(), 4);
   EXPECT_EQ(run.warnings, "");
 
@@ -85,6 +85,15 @@ TEST(LadderSplitter, AVersionIsAStreamOfOneProgram) {
   EXPECT_EQ(tables.programs().size(), 1);
   EXPECT_EQ(tables.streams().size(), 3);
   EXPECT_EQ(tables.crc_errors(), 0);
+}
+
+TEST(LadderSplitter, TheAudioRungHasEveryLanguageAndNoVideo) {
+  const Bytes stream = encode_ladder();
+  const Bytes version = Splitting{stream}.watch({4});
+  for (const std::string audio : {"-map 0:a:0 -c copy", "-map 0:a:1 -c copy"})
+    EXPECT_EQ(frame_hashes(version, audio), frame_hashes(stream, audio));
+  constexpr int kVideoPid = 0x100;
+  for (const TsPacket packet : ts_packets(version)) ASSERT_NE(packet.pid(), kVideoPid);
 }
 
 TEST(LadderSplitter, OneProgramPassesWhole) {

@@ -72,6 +72,7 @@ test("viewers keep to a rung or switch by command, and get every picture once", 
     const viewers = {
       pinned: view("pinned", "--rung", "large"),
       screen: view("screen", "--max-height", 100),
+      listener: view("listener", "--rung", "audio"),
       zapper: view("zapper", "--rung", "small", "--commands", "-"),
     };
     const misspelt = view("misspelt", "--rung", "huge");
@@ -97,11 +98,14 @@ test("viewers keep to a rung or switch by command, and get every picture once", 
       await succeeds(viewer);
       assertExact(show, name);
     }
-    assert.deepEqual(events(show, "zapper", "ladder")[0].rungs.map((rung) => rung.height), [180, 120, 72]);
+    assert.deepEqual(events(show, "zapper", "ladder")[0].rungs.map((rung) => rung.height), [180, 120, 72, 0]);
     assert.deepEqual(events(show, "zapper", "switched").map((line) => `${line.to} ${line.reason}`), ["large choice", "medium choice"]);
     assert.deepEqual(await rungsShown(show, "pinned"), ["large"]);
     assert.deepEqual(await rungsShown(show, "screen"), ["small"]);
     assert.deepEqual(await rungsShown(show, "zapper"), ["small", "large", "medium"]);
+    const heard = await hashes(show, "listener.ts", "-map 0:a:1 -c copy");
+    assert.ok(heard.length >= 200);
+    assert.deepEqual(heard, (await hashes(show, "ladder.ts", "-map 0:a:1 -c copy")).slice(-heard.length));
     assert.equal(await misspelt.exited, 1);
     assert.match(misspelt.err, /no rung named huge; it has large, medium, small/);
   }));
