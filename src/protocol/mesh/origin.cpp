@@ -127,7 +127,7 @@ void Origin::steer(Instant now) {
   for (const auto& swarm : swarms_) {
     swarm->exchange().set_share(weight(swarm) / total);
     rungs.push_back({swarm->stream_rate(), egress().uplink.capacity() * (weight(swarm) / total),
-                     swarm->live(), swarm->rate_settled()});
+                     swarm->live() && !is_audio(ladder_[rungs.size()]), swarm->rate_settled()});
   }
   const auto audience = announcer_.audience(now);
   Level level = steering_.update(now, rungs, audience ? audience->ladder : LadderCensus{});

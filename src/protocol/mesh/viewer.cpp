@@ -268,7 +268,7 @@ Situation Viewer::situation(Instant now, const Swarm& swarm) const {
             .in_step = playback_.in_step(),
             .first_wanted = tentative ? wire::kNoEnd : first,
             .live_edge = swarm.live_edge(),
-            .lanes = swarms_.lanes_wanted(now, swarm)};
+            .lanes = static_cast<wire::LaneSet>((1 << swarms_.lanes_wanted(now, swarm)) - 1)};
   }
   return {.deadline = playback_.deadline(),
           .playout = playback_.delay(),

@@ -169,7 +169,7 @@ bool Fetcher::plan(Instant now, const Situation& situation) {
   std::vector<Shortfall> shortfalls;
   bool blocked = false;
   for (Want& want : wants_) {
-    if (want.id < situation.first_wanted) continue;
+    if (want.id < situation.first_wanted || want.id >= situation.end_wanted) continue;
     // Those that block are planned by themselves, as if nothing were on order for other wants.
     const bool blocking = may_block-- > 0 && now - want.born > blocking_age;
     if (paced <= 0 || (!blocking && (blocked || room < kBatch))) break;

@@ -66,6 +66,8 @@ void Lanes::start_over(Instant now) {
 
 void Lanes::tick(Instant now, const Situation& situation) {
   wanted_ = situation.lanes;
+  most_suppliers_ = situation.most_suppliers;
+  broken_lane_ = situation.broken_lane;
   waiting_ = situation.admission == Admission::State::kWaiting;
   newcomer_ = situation.admission == Admission::State::kWatching && !situation.playing &&
               !situation.captive && situation.overdue() < 0ms;
@@ -101,6 +103,8 @@ bool Lanes::plan(Instant now, const Situation& situation) {
   for (const schedule::Share& share : schedule::plan_lanes(snapshot, exchange_.solver())) {
     const auto& current = lanes_[share.need].current();
     const Neighbor& supplier = *neighbors[share.supplier];
+    // The solver knows nothing of the limit on suppliers.
+    if (most_suppliers_ < wire::kLanes && !has_seat_for(now, supplier, share.need, true)) continue;
     if (!current || current->supplier != supplier.id) order(now, supplier, share.need, situation);
   }
   return true;
@@ -155,7 +159,7 @@ Duration Lanes::wait_for_window(const Neighbor& supplier, wire::Lane lane) const
 
 // A viewer that waits takes a lane only to pass it on to more than one.
 bool Lanes::wants(wire::Lane lane) const {
-  if (lane >= wanted_) return false;
+  if (!wire::contains(wanted_, lane)) return false;
   return !waiting_ || bidder_.receivers(lane) > 1 ||
          (lane == home() && exchange_.supplier().bookable_lanes() >= 2);
 }
@@ -215,6 +219,19 @@ int Lanes::fixed_lanes(const Neighbor& neighbor, const Needs& needs) const {
   return fixed;
 }
 
+// A lane that its few suppliers have long failed to bring may take another.
+bool Lanes::has_seat_for(Instant now, const Neighbor& neighbor, wire::Lane lane, bool pressed) const {
+  if (!neighbors_.seats().available(now, neighbor.id, pressed ? broken_lane_ : SeatUse::kLane)) return false;
+  if (most_suppliers_ == wire::kLanes || now - content_[lane] > kStrandedWait) return true;
+  wire::Few<NeighborId, wire::kLanes> others;
+  for (const Subscription& other : lanes_) {
+    const auto& placed = other.changing() ? other.next() : other.current();
+    if (&other != &lanes_[lane] && placed && std::ranges::count(others, placed->supplier) == 0)
+      others.push_back(placed->supplier);
+  }
+  return std::ssize(others) < most_suppliers_ || std::ranges::count(others, neighbor.id) > 0;
+}
+
 // Whether any of the neighbor's options is better than what we have.
 bool Lanes::add_options(Instant now, const Neighbor& neighbor, const Needs& needs,
                         schedule::LaneSnapshot& snapshot) const {
@@ -234,8 +251,7 @@ bool Lanes::add_options(Instant now, const Neighbor& neighbor, const Needs& need
       ++room;
     } else if (const auto age = alive ? offered_age(now, neighbor, lane, pressed) : std::nullopt) {
       if (*age + margin(lane) >= to_beat + tuning::kSharingPenalty) continue;
-      if (!neighbors_.seats().available(now, neighbor.id, pressed ? SeatUse::kBrokenLane : SeatUse::kLane))
-        continue;
+      if (!has_seat_for(now, neighbor, lane, pressed)) continue;
       snapshot.options.push_back({lane, index, *age + margin(lane) + sharing});
       added_room = std::max({added_room, 1,
                              int{pressed || neighbors_.is_edge(neighbor.peer) ? neighbor.offer.urgent_room

@@ -56,6 +56,7 @@ class Lanes {
   [[nodiscard]] std::optional<Duration> offered_age(Instant now, const Neighbor& neighbor, wire::Lane lane,
                                                     bool pressed) const;
   [[nodiscard]] int fixed_lanes(const Neighbor& neighbor, const Needs& needs) const;
+  [[nodiscard]] bool has_seat_for(Instant now, const Neighbor& neighbor, wire::Lane lane, bool pressed) const;
   bool add_options(Instant now, const Neighbor& neighbor, const Needs& needs,
                    schedule::LaneSnapshot& snapshot) const;
 
@@ -74,7 +75,9 @@ class Lanes {
   Bidder bidder_;
   std::array<Instant, wire::kLanes> sealed_until_{};
   std::array<Instant, wire::kLanes> content_{};  // When each was last not urgent.
-  int wanted_ = wire::kLanes;
+  wire::LaneSet wanted_ = kAllLanes;
+  int most_suppliers_ = wire::kLanes;
+  SeatUse broken_lane_ = SeatUse::kBrokenLane;
   bool waiting_ = false;
   bool newcomer_ = false;
 

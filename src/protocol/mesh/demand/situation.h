@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/mesh/demand/admission.h"
+#include "protocol/mesh/neighbors/seats.h"
 #include "protocol/mesh/tuning.h"
 #include "protocol/wire/messages.h"
 
@@ -19,7 +20,11 @@ struct Situation {
   std::optional<wire::Lane> duty;  // The lane in which it stands by.
   bool captive = false;            // It can reach only open hosts, or hardly anybody.
   Admission::State admission = Admission::State::kWatching;
-  int lanes = wire::kLanes;  // It orders only the first so many.
+  // A ladder narrows these, for a rung that the viewer carries, tries out or leaves.
+  wire::LaneSet lanes = (1 << wire::kLanes) - 1;  // Those that it orders.
+  int most_suppliers = wire::kLanes;
+  SeatUse broken_lane = SeatUse::kBrokenLane;  // What a lane without a supplier may take a seat as.
+  SegmentId end_wanted = wire::kNoEnd;         // Nothing from this on is repaired.
 
   [[nodiscard]] Duration overdue() const { return waited - tuning::kLongWait; }
 };

@@ -27,11 +27,13 @@ constexpr double kLeastGift = 2.5;
 
 Duration doubled(Duration rest) { return std::clamp(2 * rest, kFirstRest, kLongestRest); }
 
-// The highest rung that fits, or else the lowest.
-Rung highest(const Ladder& ladder, const auto& fits) {
-  Rung rung = kTopRung;
-  while (rung < ladder.size() && !fits(rung)) ++rung;
-  return rung;
+// Of the rungs whose video comes, the highest that fits, or else the lowest.
+Rung highest(const Level& level, const auto& fits) {
+  Rung lowest = kTopRung;
+  for (Rung rung = kTopRung; rung <= level.rungs.size(); ++rung) {
+    if (level[rung].live && fits(lowest = rung)) break;
+  }
+  return lowest;
 }
 
 }  // namespace
@@ -71,19 +73,23 @@ void RungChooser::note_switch(Instant now, Rung from, Rung to) {
 RungChooser::Choice RungChooser::choose(Instant now, const Facts& facts) {
   climbing_ = false;
   if (const auto wished = find_rung(facts.ladder, wish_.name)) return {*wished, SwitchReason::kChoice};
+  if (const auto audio = find_rung(facts.ladder, kAudioRungName);
+      audio && wish_.hidden && facts.uplink == Rate{})
+    return {*audio, SwitchReason::kChoice};
   if (now >= downlink_until_) downlink_.reset();
   if (!facts.playing) rest_until_ = now + kSettling;
   const Rung watched = facts.watched;
   const Rung best = std::max({for_screen(facts), for_downlink(facts), earned(facts)});
   const Rung entry = std::max(best, facts.level.base());
   entering_ = watched == kWholeStream || (entering_ && !facts.playing);
-  if (watched == kWholeStream || watched > facts.ladder.size() || (entering_ && entry < watched))
+  if (watched == kWholeStream || watched > facts.ladder.size() || (entering_ && entry < watched) ||
+      !facts.level[watched].live)
     return {entry, SwitchReason::kChoice};
   if (for_downlink(facts) > watched) return {best, SwitchReason::kDownlink};
   if (for_screen(facts) > watched) return {best, SwitchReason::kChoice};
   if (best > watched) return {best, SwitchReason::kShortage};
-  if (out_of_patience(now, facts) && watched < facts.ladder.size())
-    return {static_cast<Rung>(watched + 1), SwitchReason::kShortage};
+  if (out_of_patience(now, facts))
+    return {highest(facts.level, [&](Rung rung) { return rung > watched; }), SwitchReason::kShortage};
 
   climbing_ = best < watched;
   if (!climbing_ || now < rest_until_) return {watched};
@@ -109,13 +115,13 @@ Rung RungChooser::choose_carried(const Facts& facts, Rung carried) const {
 }
 
 Rung RungChooser::for_screen(const Facts& facts) const {
-  return highest(facts.ladder, [&](Rung rung) {
+  return highest(facts.level, [&](Rung rung) {
     return wish_.max_height == 0 || facts.ladder[rung - kTopRung].height <= wish_.max_height;
   });
 }
 
 Rung RungChooser::for_downlink(const Facts& facts) const {
-  return highest(facts.ladder, [&](Rung rung) {
+  return highest(facts.level, [&](Rung rung) {
     if (!measured_ && rung >= facts.watched) return true;
     return !downlink_ ||
            *downlink_ >= facts.level[rung].rate * (rung == facts.watched ? kMarginToStay : kMargin);
@@ -123,7 +129,7 @@ Rung RungChooser::for_downlink(const Facts& facts) const {
 }
 
 Rung RungChooser::earned(const Facts& facts) const {
-  return highest(facts.ladder, [&](Rung rung) {
+  return highest(facts.level, [&](Rung rung) {
     const double uplink = facts.uplink.value_or(Rate{}).to_kbps() + Level::kTieBreak.to_kbps() * luck_;
     return uplink * (rung == facts.watched ? kIncumbency : 1) >= facts.level[rung].price.to_kbps();
   });

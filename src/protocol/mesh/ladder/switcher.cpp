@@ -1,5 +1,7 @@
 #include "protocol/mesh/ladder/switcher.h"
 
+#include <ranges>
+
 #include "protocol/mesh/tuning.h"
 
 namespace mixcast {
@@ -92,8 +94,9 @@ int Switcher::lanes_wanted(Instant now, const Swarm& swarm) const {
 
 bool Switcher::can_step_down() const {
   if (watched_->rung() == kWholeStream) return false;
-  const Ladder& ladder = host_.trackers.level().ladder;
-  return watched_->rung() < ladder.size() && !chooser_.pinned(ladder);
+  const Level& level = host_.trackers.level();
+  return std::ranges::any_of(level.rungs | std::views::drop(watched_->rung()), &Level::Terms::live) &&
+         !chooser_.pinned(level.ladder);
 }
 
 RungPresence Switcher::presence() const {

@@ -234,7 +234,8 @@ bool Playback::step(Instant now, EventTime clock) {
   const Duration age = clock - segment->body()->born();
   if (playing_ && lapsed(now) && !empty) return false;
   // A run begins with a keyframe, which may well be decoded after its successors.
-  if (playing_ && cursor_ < run_ && run_ <= id && age >= delay_) skip_to(now, run_);
+  const bool before_run = cursor_ < run_ && unpacker_.next() <= run_;
+  if (playing_ && (before_run || (ends && cursor_ < run_)) && run_ <= id && age >= delay_) skip_to(now, run_);
   const Duration due = !playing_ || id == cursor_ || numbers_jump(*segment) ? delay_ : deadline() + kGrace;
   const Duration oldest = std::min(std::max(deadline(), hurries(now) ? kLongestWait : 0ms),
                                    longest_ - segment->body()->waited()) +

@@ -14,8 +14,8 @@ Rooms ViewerPolicy::rooms(Instant now, int /*auction*/, const Capacity& capacity
   const double normal = capacity.lanes * terms.bookable / capacity.headroom.factor();
   // A burst of control traffic only crowds receivers. Evicting them would make more of it.
   const double urgent = capacity.lanes_when_calm * tuning::kUrgentBookable / capacity.headroom.factor();
-  return {{static_cast<int>(normal), relay_ ? INT_MAX : tuning::kReceivers},
-          {static_cast<int>(urgent), relay_ ? INT_MAX : tuning::kUrgentReceivers}};
+  return {{static_cast<int>(normal), relay_ ? INT_MAX : receivers_},
+          {static_cast<int>(urgent), relay_ ? INT_MAX : urgent_receivers_}};
 }
 
 Handicap ViewerPolicy::handicap(const Neighbor& bidder, const Credit& /*credit*/, wire::Lane lane,

@@ -13,6 +13,9 @@ class ViewerPolicy final : public Policy {
   void set_home(wire::Lane lane) { home_ = lane; }
   // A standby keeps its uplink free and offers nothing. So an urgent order means that its root has failed.
   void set_standing_by(bool standing_by) { standing_by_ = standing_by; }
+  // For a viewer whose rungs share its seats. Those beyond `granted` are asked to move, and those beyond
+  // `crowded` are evicted.
+  void limit_receivers(int granted, int crowded) { receivers_ = granted, urgent_receivers_ = crowded; }
   // Evicts all receivers, and takes no new ones.
   void retire() { retired_ = true; }
 
@@ -26,12 +29,14 @@ class ViewerPolicy final : public Policy {
                                   const Feed& feed) const override;
   [[nodiscard]] Ruling rule_on(Instant now, const Neighbor& bidder, const wire::StandingOrder& order,
                                const Auction& auction) override;
-  [[nodiscard]] bool offers_places() const override { return !standing_by_ && !retired_; }
+  [[nodiscard]] bool offers_places() const override { return !standing_by_ && !retired_ && receivers_ > 0; }
 
  private:
   bool relay_;
   bool standing_by_ = false;
   bool retired_ = false;
+  int receivers_ = tuning::kReceivers;
+  int urgent_receivers_ = tuning::kUrgentReceivers;
   wire::Lane home_ = 0;
   Instant called_ = kLongAgo;  // When an order last came while we stood by.
 };
