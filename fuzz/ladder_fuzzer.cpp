@@ -3,12 +3,15 @@
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "media/ladder_splitter.h"
+#include "protocol/mesh/ladder/piece_note.h"
 #include "protocol/mesh/segments/piece.h"
 
 using namespace mixcast;
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   MIXCAST_CHECK(PieceIndex::read({data, size}).versions.size() <= size);
+  if (const auto note = PieceNote::decode({data, size}))
+    MIXCAST_CHECK(note->encode() == Bytes(data, data + size));
   FuzzedDataProvider input{data, size};
   LadderSplitter splitter{{}};
   SegmentId added = 0;

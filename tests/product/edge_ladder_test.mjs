@@ -50,7 +50,7 @@ test("viewers and HTTP streams at an edge get any rung, and change it without a 
     const screen = startViewer(show, "screen", "--max-height", 130);
     const urls = [edge.url, `http://${show.origin}:7700/`];
     const streams = await Promise.all(urls.map((url) => flowing(show, url, "rung=small")));
-    assert.deepEqual(streams[0].ladder.rungs.map(({ height }) => height), [180, 120, 72]);
+    assert.deepEqual(streams[0].ladder.rungs.map(({ height }) => height), [180, 120, 72, 0]);
     await until("both play at the edge", async () => (await edge.metric("viewers")) === 2 && (await edge.metric("playing_ratio")) === 1);
 
     for (const rung of ["large", "medium"]) {
