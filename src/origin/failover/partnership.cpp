@@ -157,7 +157,6 @@ void Partnership::take_copies(Instant now) {
     if (renew_at_ != kNever) successors_.emplace(copy.id, copy);
     may_splice_ = true;
   }
-  tell_of_pieces();
   for (const auto& [id, dealing, piece_note] : member_.copier().take_dealt()) {
     origin_.handle_piece_note(now, piece_note);
     origin_.follow(id, dealing);
@@ -166,10 +165,6 @@ void Partnership::take_copies(Instant now) {
     published.mapped().dealing = dealing;
     origin_.follow(now, published.mapped());
   }
-}
-
-void Partnership::tell_of_pieces() {
-  for (Bytes& note : origin_.take_piece_notes()) member_.copier().tell({.piece_note = std::move(note)});
 }
 
 void Partnership::examine(Instant now) {
@@ -430,7 +425,6 @@ void Partnership::step_down(Instant now, bool stored) {
   // Viewers who have missed the last segments must not wait for them.
   member_.election().step_down(origin_.last_number(), complete && !health_.lost_viewers);
   origin_.retire(now);
-  tell_of_pieces();
   appointed_ = spliced_ = health_.has_clock = false;
   renew_at_ = now + kRetirement;
   member_.advance(now, health_);

@@ -50,6 +50,7 @@ class Partnership final : public Node {
   [[nodiscard]] std::optional<Segment> poll_cleared() { return member_.election().clearance().poll(); }
   [[nodiscard]] bool awaits_clearance() const { return !member_.election().clearance().waiting().empty(); }
   void note_pushed(SegmentId id, const Dealing& dealing) { member_.copier().tell({id, dealing}); }
+  void note_piece(Bytes note) { member_.copier().tell({.piece_note = std::move(note)}); }
   // Whether the origin has served out its term, and should be replaced by a fresh one.
   [[nodiscard]] bool take_renewal(Instant now);
 
@@ -80,7 +81,6 @@ class Partnership final : public Node {
   }
   void await_relief(Instant now);
   void take_copies(Instant now);
-  void tell_of_pieces();
   void examine(Instant now);
   [[nodiscard]] bool may_trail(Instant now);
   [[nodiscard]] bool ends_short_of(Term term);

@@ -121,6 +121,9 @@ void Publisher::release(Instant now, Instant until) {
     out.segment.dealing = origin_->publish(now, out.segment, out.versions);
     if (partnership_ && out.segment.dealing) partnership_->note_pushed(out.segment.id, *out.segment.dealing);
   }
+  for (Bytes& note : origin_->take_piece_notes()) {
+    if (partnership_) partnership_->note_piece(std::move(note));
+  }
 }
 
 std::optional<Publisher::Stored> Publisher::poll_published() {

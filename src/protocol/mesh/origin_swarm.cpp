@@ -20,7 +20,7 @@ constexpr Duration kVisit = 2s;
 constexpr Duration kDeadRung = 2s;
 // By then a retired origin's roots have moved.
 constexpr Duration kSwitchover = 2500ms;
-// An origin without partners is never asked for its notes.
+// A driver without partners need not take the notes.
 constexpr std::size_t kMaxNotes = 64;
 
 wire::SegmentHeader header_of(const Segment& segment, const Dealing& dealing) {
