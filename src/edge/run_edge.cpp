@@ -21,6 +21,7 @@ class EdgeHost {
       : options_(options),
         config_(config),
         channel_(feeder.channel),
+        trackers_(feeder.trackers),
         registration_(real_crypto(), channel_, config.credential, feeder.trackers, fresh_seed()) {}
 
   Result<> open_shards() {
@@ -28,7 +29,7 @@ class EdgeHost {
       auto socket = UdpSocket::bind(tracking::shard_at(options_.listen, i));
       if (!socket) return fail("--listen: {}", socket.error());
       shards_.emplace_back(std::move(*socket), ShardConfig{channel_, wall_clock(), config_.shard_uplink(),
-                                                           config_.viewers_per_shard});
+                                                           config_.viewers_per_shard, false, trackers_});
     }
     return {};
   }
@@ -37,7 +38,7 @@ class EdgeHost {
     if (!options_.web.listen) return {};
     const int wanted = kConnectionsPerViewer * config_.viewers_per_shard * config_.shards;
     auto site =
-        RelaySite::open(channel_, *options_.web.listen,
+        RelaySite::open(channel_, trackers_, *options_.web.listen,
                         {.is_public = true,
                          .certificate = options_.web.certificate,
                          .threads = config_.shards,
@@ -119,6 +120,7 @@ class EdgeHost {
   const EdgeOptions& options_;
   const EdgeConfig& config_;
   ChannelId channel_;
+  std::vector<Address> trackers_;
   Registration registration_;
   std::deque<ShardThread> shards_;
   std::optional<RelaySite> site_;

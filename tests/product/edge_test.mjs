@@ -82,6 +82,28 @@ test("an edge lets in only those with a ticket, and a revoked one nobody", () =>
     assert.equal(stranger.of("decoded").length, 0);
   }));
 
+test("one ticket serves one viewer, across shards, edges and web servers", () =>
+  Show.of(async (show) => {
+    await startShow(show, "--tickets");
+    const edges = [];
+    for (const name of ["first", "second"]) edges.push(await startEdge(show, name, "--ticket", await show.ticket("--relay")));
+    for (const edge of edges) await edge.says(/serving viewers/);
+    const ticket = await show.ticket();
+    const fan = startViewer(show, "fan", "--ticket", `${ticket}~a`);
+    await until("the fan plays", () => fan.of("played").length > 30);
+    const own = await flowing(show, edges[0].url, `ticket=${ticket}~a`);
+
+    const others = Array.from({ length: 6 }, (_, i) => startViewer(show, `other-${i}`, "--ticket", ticket));
+    await until("all others are told", () => others.every((other) => other.of("retry_later").some(({ reason }) => /in use/.test(reason))));
+    const glimpse = await openStream(show, edges[1].url, `ticket=${ticket}~b`);
+    await until("another holder's stream is ended", () => /in use/.test(glimpse.leave.message), 3);
+    assert.match((await openStream(show, edges[1].url, `ticket=${ticket}~c`)).refusal.message, /in use/);
+    await until("HLS refuses too", async () => (await fetch(`${edges[1].url}live.m3u8?ticket=${ticket}`)).status === 403, 3);
+    assert.deepEqual(others.flatMap((other) => other.of("decoded")), []);
+    assert.equal(own.leave, undefined);
+    assert.deepEqual(fan.of("skipped"), []);
+  }));
+
 test("a credential that cannot work is refused at once", () =>
   Show.of(async (show) => {
     await show.broadcast("--no-port-mapping", "--input", `udp://${show.origin}:9000`);

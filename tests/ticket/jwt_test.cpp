@@ -42,6 +42,14 @@ TEST(Jwt, TheSeatIsTheSubjectOrElseTheIdOrElseTheToken) {
   EXPECT_EQ(read(token(claims())).value().seat, token(claims()));
 }
 
+TEST(Jwt, MayBeFollowedByItsHolder) {
+  EXPECT_EQ(read(token(claims()) + "~1f").value().holder, 31);
+  EXPECT_EQ(read(token(claims()) + "~1f").value().seat, token(claims()));
+  EXPECT_EQ(read(token(claims())).value().holder, std::nullopt);
+  EXPECT_EQ(flaw_of(token(claims()) + "~"), Flaw::kMalformed);
+  EXPECT_EQ(flaw_of(token(claims()) + "~1~2"), Flaw::kMalformed);
+}
+
 TEST(Jwt, MustNameTheEvent) {
   EXPECT_EQ(flaw_of(token(fmt::format(R"({{"aud":["shop","{}"],"exp":1e99}})", to_hex(kChannel)))),
             std::nullopt);

@@ -64,8 +64,10 @@ http::Response HlsSite::route(Instant host_time, EventTime now, const http::Requ
   const std::size_t slash = path.find('/');
   const auto session = sessions_.find(path.substr(0, slash));
   if (session == sessions_.end() || slash == std::string_view::npos) return refusal(Flaw::kMissing);
-  if (now >= session->second.expires) return refusal(Flaw::kExpired);
+  if (now >= session->second.ticket.expires) return refusal(Flaw::kExpired);
   if (!session->second.follow(now, request.from)) return refusal(Flaw::kInUse);
+  if (holds_ && !holds_(session->second.ticket, session->second.opener, host_time + kIdle))
+    return refusal(Flaw::kInUse);
   session->second.used = now;
   return serve(path.substr(slash + 1));
 }
@@ -79,7 +81,7 @@ http::Response HlsSite::open_session(EventTime now, const http::Request& request
       ticket::read_ticket(real_crypto(), *entry_.issuer, channel_, rest.substr(0, rest.find('&')), now);
   if (!ticket) return refusal(ticket.error());
 
-  const auto same_seat = [&](const auto& entry) { return entry.second.seat == ticket->seat; };
+  const auto same_seat = [&](const auto& entry) { return entry.second.ticket.seat == ticket->seat; };
   const auto old = std::ranges::find_if(sessions_, same_seat);
   if (old != sessions_.end() && !old->second.is_open_to(now, request.from)) return refusal(Flaw::kInUse);
   std::erase_if(sessions_,
@@ -89,8 +91,7 @@ http::Response HlsSite::open_session(EventTime now, const http::Request& request
   const std::string folder = to_hex(real_crypto().mac(seed_, bytes_of("folder")));
   seed_ = real_crypto().derive(seed_, "next");
   const Address site = site_of({request.from.ip});
-  sessions_[folder] = {
-      .seat = ticket->seat, .opener = site, .site = site, .used = now, .expires = ticket->expires};
+  sessions_[folder] = {.ticket = *ticket, .opener = site, .site = site, .used = now};
   return {.status = 302, .location = fmt::format("{}/{}", folder, kPlaylist)};
 }
 

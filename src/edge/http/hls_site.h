@@ -19,18 +19,21 @@ class HlsSite {
   void show(const ViewerEvent& event);
   // Until this is known, nobody is served.
   void set_entry(const EntryRule& entry) { entry_ = entry; }
+  // `holds` claims a session's seat at the event's other servers until that time, and says whether it is
+  // ours.
+  using SeatCheck = std::function<bool(const ticket::Ticket& ticket, const Address& opener, Instant until)>;
+  void set_seat_check(SeatCheck holds) { holds_ = std::move(holds); }
   [[nodiscard]] http::Response respond(Instant host_time, EventTime now, const http::Request& request);
   // How long players may go on asking for what is there now. They are some chunks behind.
   [[nodiscard]] Duration still_wanted(Instant host_time) const;
 
  private:
   struct Session {
-    std::string seat;
+    ticket::Ticket ticket;
     Address opener;
     Address site;
     EventTime next_move;
     EventTime used;
-    EventTime expires;
 
     [[nodiscard]] bool is_open_to(EventTime now, const Address& from) const;
     [[nodiscard]] bool follow(EventTime now, const Address& from);
@@ -45,6 +48,7 @@ class HlsSite {
   Hls hls_;
   Instant last_served_ = kLongAgo;
   EntryRule entry_;
+  SeatCheck holds_;
   std::map<std::string, Session, std::less<>> sessions_;  // By folder.
   FairRate checks_{1000, 100ms, 100};  // Of tickets. They take a tenth of the server's thread.
 };

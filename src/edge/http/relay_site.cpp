@@ -3,6 +3,7 @@
 #include <future>
 #include <thread>
 
+#include "edge/http/door_socket.h"
 #include "edge/http/hls_site.h"
 #include "edge/http/net_site.h"
 #include "edge/websocket/relay_tunnels.h"
@@ -18,12 +19,21 @@ struct RelaySite::Site {
   static constexpr Duration kPlayerGone = 15s;
   static constexpr std::size_t kMaxPlayers = 100'000;
 
-  explicit Site(const ChannelId& id) : channel(id), hls(id, fresh_seed()), net(id), stream(id) {}
+  Site(const ChannelId& id, DoorSocket socket)
+      : channel(id), hls(id, fresh_seed()), net(id), stream(id), doors(std::move(socket)) {
+    doors.add(stream.door());
+    doors.add(hls_door);
+    hls.set_seat_check([this](const ticket::Ticket& ticket, const Address& opener, Instant until) {
+      return hls_door.hold(host_now(), ticket, opener, until) != tracking::Door::Standing::kRefused;
+    });
+  }
 
   ChannelId channel;
   HlsSite hls;
   NetSite net;
   StreamSite stream;
+  tracking::Door hls_door{real_crypto(), channel, true, fresh_seed()};
+  DoorSocket doors;
   TunnelSockets sockets;
   std::map<Address, Instant> hls_players;  // By IP address, since HLS tells no two apart.
   std::mutex stats_mutex;
@@ -42,7 +52,15 @@ struct RelaySite::Site {
     return response;
   }
 
+  void set_event(const std::optional<EventState>& event) {
+    stream.set_event(event);
+    if (!event || !event->secrets) return;
+    hls_door.set_secrets(*event->secrets);
+    doors.exchange(host_now());
+  }
+
   void tick(Instant now) {
+    doors.exchange(now);
     stream.tick(now, wall_clock());
     std::erase_if(hls_players, [&](const auto& player) { return now - player.second > kPlayerGone; });
     const std::scoped_lock lock{stats_mutex};
@@ -51,9 +69,11 @@ struct RelaySite::Site {
   }
 };
 
-Result<RelaySite> RelaySite::open(const ChannelId& channel, const Address& address,
-                                  const http::ServerOptions& options) {
-  const auto site = std::make_shared<Site>(channel);
+Result<RelaySite> RelaySite::open(const ChannelId& channel, const std::vector<Address>& trackers,
+                                  const Address& address, const http::ServerOptions& options) {
+  auto doors = DoorSocket::open(channel, trackers);
+  if (!doors) return fail("{}", doors.error());
+  const auto site = std::make_shared<Site>(channel, std::move(*doors));
   return http::Server::start(address, std::bind_front(&Site::respond, site), options)
       .map([&](http::Server server) {
         return RelaySite{site, std::move(server)};
@@ -106,7 +126,7 @@ StreamSite::Stats RelaySite::stats() const {
 
 void RelaySite::add(const Body& body) {
   server_.post([site = site_, body, event = relay_->trackers().event_state(host_now())] {
-    site->stream.set_event(event);
+    site->set_event(event);
     site->stream.add(host_now(), body);
     if (body.header().size != 0) site->net.add(host_now(), body, event ? event->secrets : std::nullopt);
   });
@@ -117,7 +137,7 @@ void RelaySite::update(const ViewerStats& stats) {
   server_.post([site = site_, entry = stats.entry, event = relay_->trackers().event_state(host_now())] {
     site->hls.set_entry(entry);
     site->net.set_open(entry.open);
-    site->stream.set_event(event);
+    site->set_event(event);
   });
 }
 

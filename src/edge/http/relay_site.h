@@ -10,8 +10,8 @@ namespace mixcast {
 // WebSocket that is a tunnel, at /live.m3u8, HLS, and under /net/, the safety net.
 class RelaySite {
  public:
-  static Result<RelaySite> open(const ChannelId& channel, const Address& address,
-                                const http::ServerOptions& options);
+  static Result<RelaySite> open(const ChannelId& channel, const std::vector<Address>& trackers,
+                                const Address& address, const http::ServerOptions& options);
 
   // Has the relay feed it. The relay's loop must end before this object moves or goes.
   void attach(ViewerOptions& relay);

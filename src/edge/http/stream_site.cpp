@@ -12,12 +12,15 @@ namespace {
 using nlohmann::json;
 using stream::FrameType;
 using ticket::Flaw;
+using Standing = tracking::Door::Standing;
 
 // A joiner has gone over to the mesh by then, and its tracker counts it.
 constexpr Duration kJoining = 12s;
 // For the rungs' rates.
 constexpr Duration kLadderPeriod = 2s;
 constexpr Duration kRetry = 1s;
+// For which a seat outlasts its stream, or a request that has to be repeated.
+constexpr Duration kSeatGrace = 3s;
 
 std::optional<SegmentId> number_in(const std::string& text) {
   SegmentId number = 0;
@@ -29,13 +32,18 @@ std::optional<SegmentId> number_in(const std::string& text) {
 }  // namespace
 
 StreamSite::StreamSite(const ChannelId& channel, const Seed& seed, const Crypto& crypto)
-    : crypto_(&crypto), seed_(seed), channel_(channel), path_(std::string{kRoot} + to_hex(channel)) {}
+    : crypto_(&crypto),
+      seed_(seed),
+      channel_(channel),
+      path_(std::string{kRoot} + to_hex(channel)),
+      door_(crypto, channel, true, seed) {}
 
 void StreamSite::set_event(const std::optional<EventState>& event) {
   const bool is_news = event && (!event_ || event_->beacon.beacon != event->beacon.beacon);
   event_ = event;
   const bool has_new_rungs = event && event->level.ladder != rungs_.ladder();
   if (event) rungs_.set_level(event->level);
+  if (event && event->secrets) door_.set_secrets(*event->secrets);
   if (has_new_rungs) assign_rungs(true);
   if (!is_news) return;
   send_to_all(stream::beacon_frame(event->beacon));
@@ -68,6 +76,9 @@ void StreamSite::tick(Instant now, EventTime wall_clock) {
       forget(id);
     else if (client.ticket && wall_clock >= client.ticket->expires)
       dismiss(id, refusal(Flaw::kExpired));
+    else if (client.ticket &&
+             door_.hold(now, client.seat, *client.ticket->holder, now + kSeatGrace) == Standing::kRefused)
+      dismiss(id, refusal(Flaw::kInUse));
     else if (!client.ticket && event_ && event_->beacon.beacon.tickets)
       dismiss(id, refusal(Flaw::kMissing));
   }
@@ -90,9 +101,8 @@ http::Response StreamSite::respond(Instant now, EventTime wall_clock, const http
   auto client = read_request(now, request);
   if (!client) return client.error();
   if (event_->beacon.beacon.tickets) {
-    const auto ticket = check_ticket(now, wall_clock, request);
-    if (!ticket) return ticket.error();
-    client->ticket = *ticket;
+    if (const auto checked = check_ticket(now, wall_clock, request, *client); !checked)
+      return checked.error();
   }
   if (!backlogs_.allows(now, client->site) || !make_room(*client)) {
     ++stats_.refusals;
@@ -103,7 +113,7 @@ http::Response StreamSite::respond(Instant now, EventTime wall_clock, const http
   ++streams_[client->rung];
   clients_[id] = *client;
   std::ignore = sites_.add(client->site, id);
-  if (client->ticket) seats_[client->ticket->seat] = id;
+  if (client->ticket) seats_[client->seat] = id;
   return {.type = "application/octet-stream",
           .cache = "no-store",
           .stream = [this, id](const std::weak_ptr<http::Stream>& stream) { open(id, stream); }};
@@ -195,8 +205,8 @@ bool StreamSite::has_room_for(double kbps) const {
 }
 
 // It frees the ticket's seat for this request.
-tl::expected<ticket::Ticket, http::Response> StreamSite::check_ticket(Instant now, EventTime wall_clock,
-                                                                      const http::Request& request) {
+tl::expected<void, http::Response> StreamSite::check_ticket(Instant now, EventTime wall_clock,
+                                                            const http::Request& request, Client& client) {
   const std::string token = option_in(request.query, "ticket=");
   if (token.empty()) return Refusal{refusal(Flaw::kMissing)};
   if (!event_->secrets)
@@ -204,12 +214,20 @@ tl::expected<ticket::Ticket, http::Response> StreamSite::check_ticket(Instant no
   if (!ticket_checks_.take(now, request.from)) return Refusal{full()};
   const auto ticket = ticket::read_ticket(*crypto_, event_->secrets->issuer(), channel_, token, wall_clock);
   if (!ticket) return Refusal{refusal(ticket.error())};
-  if (const auto seat = seats_.find(ticket->seat); seat != seats_.end()) {
-    const Client& holder = clients_.at(seat->second);
-    if (holder.site != site_of({request.from.ip})) return Refusal{refusal(Flaw::kInUse)};
+  client.ticket = *ticket;
+  client.ticket->holder = tracking::holder_of(*crypto_, *ticket, client.site);
+  client.seat = event_->secrets->tag_of(*crypto_, ticket->seat);
+  if (const auto seat = seats_.find(client.seat); seat != seats_.end()) {
+    if (clients_.at(seat->second).ticket->holder != client.ticket->holder)
+      return Refusal{refusal(Flaw::kInUse)};
     dismiss(seat->second, refusal(Flaw::kInUse));
   }
-  return *ticket;
+  // A seat that nobody has contested is checked behind the first picture.
+  const Standing standing = door_.hold(now, client.seat, *client.ticket->holder, now + kSeatGrace);
+  if (standing == Standing::kAsked || standing == Standing::kGranted) return {};
+  http::Response in_use = refusal(Flaw::kInUse);
+  in_use.hold = 2 * kRetry;
+  return Refusal{in_use};
 }
 
 // Nobody is thrown out for a newcomer, unless one site holds most of the streams.
@@ -238,7 +256,7 @@ void StreamSite::forget(ClientId id) {
   const Client client = clients_.extract(id).mapped();
   sites_.remove(id);
   --streams_[client.rung];
-  if (client.ticket) seats_.erase(client.ticket->seat);
+  if (client.ticket) seats_.erase(client.seat);
 }
 
 void StreamSite::send_video(Instant now, Client& client) {

@@ -3,6 +3,7 @@
 #include "base/fair_share.h"
 #include "edge/http/stream_cursor.h"
 #include "edge/http/stream_rungs.h"
+#include "edge/tracker/door.h"
 #include "platform/http/message.h"
 #include "platform/os/system.h"
 #include "protocol/ticket/jwt.h"
@@ -45,6 +46,7 @@ class StreamSite {
 
   [[nodiscard]] http::Response respond(Instant now, EventTime wall_clock, const http::Request& request);
   [[nodiscard]] Stats stats(Instant now) const;
+  [[nodiscard]] tracking::Door& door() { return door_; }
 
  private:
   struct Client {
@@ -53,7 +55,8 @@ class StreamSite {
     stream::Rungs::Wish wish;
     Rung rung = kWholeStream;  // That it gets, or is on its way to.
     stream::Cursor cursor;
-    std::optional<ticket::Ticket> ticket;
+    std::optional<ticket::Ticket> ticket;  // Always with a holder.
+    std::uint64_t seat = 0;
     bool tracked = false;
     std::weak_ptr<http::Stream> stream;
   };
@@ -69,8 +72,8 @@ class StreamSite {
   void move(ClientId id, Client& client, Rung rung);
   [[nodiscard]] bool has_room_for(double kbps) const;
   void send_ladder(ClientId id, const Client& client);
-  [[nodiscard]] tl::expected<ticket::Ticket, http::Response> check_ticket(Instant now, EventTime wall_clock,
-                                                                          const http::Request& request);
+  [[nodiscard]] tl::expected<void, http::Response> check_ticket(Instant now, EventTime wall_clock,
+                                                                const http::Request& request, Client& client);
   [[nodiscard]] bool make_room(const Client& newcomer);
   void open(ClientId id, const std::weak_ptr<http::Stream>& stream);
   void forget(ClientId id);
@@ -100,7 +103,8 @@ class StreamSite {
   Instant ladder_told_ = kLongAgo;
   std::map<ClientId, Client> clients_;
   FairTable<ClientId> sites_{SIZE_MAX};
-  std::map<std::string, ClientId> seats_;
+  std::map<std::uint64_t, ClientId> seats_;
+  tracking::Door door_;
   FairRate ticket_checks_{5000, 100ms, 1000};  // They take a third of a core at most.
   FairRate backlogs_{1, 3s};  // In bytes. Otherwise a client that kept starting would draw many streams.
   Stats stats_;

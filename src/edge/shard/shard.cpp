@@ -18,7 +18,8 @@ Shard::Shard(Instant now, const Crypto& crypto, const ShardConfig& config, const
                {.channel = config.channel,
                 .wall_clock = config.wall_clock,
                 .max_viewers = config.max_viewers,
-                .shard_relay = relay_.id()},
+                .shard_relay = relay_.id(),
+                .registries = config.trackers},
                seed) {}
 
 void Shard::update(Instant now, const ShardConditions& conditions) {

@@ -11,7 +11,8 @@ struct ShardConfig {
   EventTime wall_clock;  // This host's, at `now`.
   Rate uplink;
   int max_viewers = 2000;
-  bool omit_media = false;  // For simulations.
+  bool omit_media = false;        // For simulations.
+  std::vector<Address> trackers;  // The link's.
 };
 
 // What a shard's host measures and knows. It tells the shard a few times a second.

@@ -1,5 +1,6 @@
 #include "edge/tracker/ticket_desk.h"
 
+#include "edge/tracker/seat_registry.h"
 #include "protocol/ticket/jwt.h"
 #include "protocol/tracking/client/tracker_session.h"
 
@@ -12,14 +13,6 @@ using ticket::Flaw;
 constexpr double kChecksPerSecond = 5000;
 // Room for a carrier's address, while one attacker takes only a fiftieth.
 constexpr double kChecksPerSecondOfSite = 100;
-
-// A page may be reloaded a few times in a row, and then once a minute.
-constexpr Duration kHandoverPeriod = 1min;
-constexpr int kHandoverBurst = 5;
-
-bool take_handover(Instant now, TokenBucket& handovers) {
-  return handovers.take(now, 1, 1 / to_seconds(kHandoverPeriod), kHandoverBurst * kHandoverPeriod);
-}
 
 }  // namespace
 
@@ -73,6 +66,13 @@ void TicketDesk::release(const Address& from) {
 std::optional<std::uint64_t> TicketDesk::seat_of(const Address& from) const {
   const auto found = by_address_.find(from);
   return found == by_address_.end() ? std::nullopt : std::optional{found->second->first};
+}
+
+std::optional<TicketDesk::Holding> TicketDesk::holding(const Address& from) const {
+  const auto found = by_address_.find(from);
+  if (found == by_address_.end() || found->second->second.expires == kLongAgo) return std::nullopt;
+  const auto& [tag, seat] = *found->second;
+  return Holding{tag, seat.person, seat.held_until};
 }
 
 void TicketDesk::note_taken(Instant now, std::uint64_t tag, const Contact& browser, Duration heartbeat) {
@@ -140,6 +140,7 @@ TicketDesk::Found TicketDesk::check(Instant now, EventTime wall_clock, const Add
   vacate(found);
   release(from);
   seat = {.holder = request.id,
+          .person = valid->holder.value_or(static_cast<std::uint64_t>(request.id)),
           .address = from,
           .former_site = former_site,
           .expires = now + (valid->expires - wall_clock),

@@ -23,6 +23,12 @@ class TicketDesk {
     EventTime latest_issue = ticket::kForever;
   };
 
+  struct Holding {
+    std::uint64_t seat = 0;
+    std::uint64_t holder = 0;
+    Instant until;
+  };
+
   TicketDesk(const Crypto& crypto, const ChannelId& channel, const Seed& seed, int most_viewers);
 
   // To which the origin seals the secrets.
@@ -35,11 +41,17 @@ class TicketDesk {
     return has_secrets(keys) ? secrets_ : std::nullopt;
   }
 
+  [[nodiscard]] bool is_authentic(const SeatClaims& claims) const {
+    return secrets_ && mac_of(crypto_, *secrets_, claims) == claims.mac;
+  }
+
   // For a proven request. It lets everyone into an event without tickets.
   [[nodiscard]] Refusal admit(Instant now, const Event& event, const Address& from, const Request& request,
                               Reply& reply);
   void release(const Address& from);
   [[nodiscard]] std::optional<std::uint64_t> seat_of(const Address& from) const;
+  // Of a viewer that has shown its ticket here.
+  [[nodiscard]] std::optional<Holding> holding(const Address& from) const;
   // A sibling has admitted that browser to the seat. If two trackers have each given it away, all of them
   // side with the same viewer.
   void note_taken(Instant now, std::uint64_t tag, const Contact& browser, Duration heartbeat);
@@ -49,6 +61,7 @@ class TicketDesk {
  private:
   struct Seat {
     PeerId holder{};
+    std::uint64_t person = 0;  // The holder, as other doors know it.
     Address address;
     Address former_site;
     Instant held_until = kLongAgo;

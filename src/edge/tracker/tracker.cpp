@@ -41,13 +41,16 @@ Tracker::Tracker(Instant now, const Crypto& crypto, const TrackerConfig& config,
       cookies_(crypto, crypto.derive(seed, "tracker cookies")),
       origin_(now, crypto, config.channel, config.wall_clock),
       desk_(crypto, config.channel, crypto.derive(seed, "ticket desk"), config.max_viewers),
+      door_(crypto, config.channel, false, seed),
       roster_(derive_random(crypto, seed, "tracker roster"), config.max_viewers),
       ledger_(derive_random(crypto, seed, "tracker ledger"), config.max_viewers),
       outbox_(config.channel),
       load_(config.joins_per_second),
       copies_(kCopiesPerSecond, 1s, kCopiesPerSecondOfSite),
       edges_(crypto, config.channel, derive_random(crypto, seed, "edges")),
-      next_sweep_(now + kSweepInterval) {}
+      next_sweep_(now + kSweepInterval) {
+  door_.set_trackers(config.registries);
+}
 
 void Tracker::handle_datagram(Instant now, const Datagram& datagram) {
   if (datagram.from.browser && now - datagram.arrived > kBrowserMayHaveMoved) return;
@@ -95,6 +98,10 @@ void Tracker::serve(Instant now, const Datagram& datagram, const std::optional<M
     handle_announce(now, datagram, std::get<Announce>(*message));
   } else if (message && std::holds_alternative<Statement>(*message)) {
     handle_statement(now, datagram.from, std::get<Statement>(*message));
+  } else if (message && std::holds_alternative<SeatClaims>(*message) && !config_.shard_relay) {
+    handle_claims(now, datagram.from, std::get<SeatClaims>(*message));
+  } else if (message && std::holds_alternative<SeatAnswer>(*message)) {
+    door_.handle_answer(now, std::get<SeatAnswer>(*message));
   } else if (copy && is_sibling(copy->secret) && copy->browser.browser) {
     handle_copy(now, datagram.from, *copy);
   } else if (errand && is_sibling(errand->secret) && errand->browser.browser && !errand->message.empty()) {
@@ -112,6 +119,7 @@ void Tracker::handle_wakeup(Instant now) {
   if (now < next_sweep_) return;
   roster_.sweep(now, roster_.size() / kSweepsPerRound + kLeastSweep);
   desk_.sweep(now, 0.01);
+  seats_.sweep(now, 0.002);
   edges_.sweep(now);
   ledger_.sweep(now, to_seconds(kSweepInterval) / to_seconds(kLedgerRound));
   for (auto& [rung, ledger] : rung_ledgers_)
@@ -137,7 +145,7 @@ void Tracker::forward(Instant now, const Address& browser, ByteView message) {
 std::optional<Transmit> Tracker::poll_transmit(Instant now, ByteSpan buffer) {
   const auto transmit = outbox_.poll(buffer);
   if (transmit) note_overhead(now, transmit->size + transmit->to.header_bytes());
-  return transmit;
+  return transmit ? transmit : door_.poll_transmit(now, buffer);
 }
 
 Instant Tracker::next_wakeup() const { return next_sweep_; }
@@ -207,7 +215,7 @@ void Tracker::handle_request(Instant now, const Address& from, const Request& re
   if (proven) roster_.follow(from, request.token);
   if (request.leaving) {
     if (proven && roster_.find(from)) tell_siblings(now, {.browser = from, .request = bare(request)});
-    if (proven) dismiss(from);
+    if (proven) dismiss(now, from);
     return;
   }
   if (proven && request.retelling) origin_.hear_retelling(now, from, *request.retelling);
@@ -258,7 +266,7 @@ void Tracker::handle_copy(Instant now, const Address& sibling, const Copy& copy)
   if (copy.statement) std::ignore = hear_member(now, from, *copy.statement);
   if (!copy.request) return;
   roster_.follow(from, copy.request->token);
-  if (copy.request->leaving) return dismiss(from);
+  if (copy.request->leaving) return dismiss(now, from);
   if (copy.seat) desk_.note_taken(now, *copy.seat, {from, copy.request->id}, copy.heartbeat);
   if (!roster_.find(from) && !has_room_for(from)) return;
   count_report(roster_.hear(now, from, *copy.request, copy.heartbeat, sibling).presence);
@@ -270,9 +278,9 @@ void Tracker::count_report(const Presence& report) {
   stats_.play_ages.add(report.play_age);
 }
 
-void Tracker::dismiss(const Address& member) {
+void Tracker::dismiss(Instant now, const Address& member) {
   roster_.remove(member);
-  desk_.release(member);
+  release_seat(now, member);
 }
 
 // A guest's address means something only here.
@@ -311,10 +319,7 @@ void Tracker::serve_stranger(Instant now, const Address& from, const Request& re
 void Tracker::serve_member(Instant now, const Address& from, const Request& request, Reply& reply) {
   if (from.browser && !request.presence.receiving && is_learning_seats(now))
     return refuse(Refusal::kBusy, reply);
-  const TicketDesk::Event event{
-      origin_.ticket_keys(), origin_.run() ? std::optional{origin_.run()->clock.estimate(now)} : std::nullopt,
-      origin_.wall_clock(now)};
-  if (const Refusal refusal = desk_.admit(now, event, from, request, reply); refusal != Refusal::kNone) {
+  if (const Refusal refusal = check_ticket(now, from, request, reply); refusal != Refusal::kNone) {
     if (refusal == Refusal::kTicket) roster_.remove(from);
     describe_event(now, from, request, reply);
     return refuse(refusal, reply);

@@ -6,10 +6,12 @@
 #include "base/answer_budget.h"
 #include "base/crypto/crypto.h"
 #include "base/node.h"
+#include "edge/tracker/door.h"
 #include "edge/tracker/edge_directory.h"
 #include "edge/tracker/ledger.h"
 #include "edge/tracker/load.h"
 #include "edge/tracker/roster.h"
+#include "edge/tracker/seat_registry.h"
 #include "edge/tracker/ticket_desk.h"
 #include "protocol/tracking/cookie_jar.h"
 #include "protocol/tracking/event_state.h"
@@ -28,6 +30,7 @@ struct TrackerConfig {
   std::optional<Address> public_address;
   std::shared_ptr<AnswerBudget> budget;  // And what it may take of the origin's uplink.
   std::optional<PeerId> shard_relay;     // For one in an edge's shard: the relay behind the same port.
+  std::vector<Address> registries;       // For a shard: the link's trackers, at which it claims seats.
 };
 
 // A request from a host that has proved its address.
@@ -129,8 +132,12 @@ class Tracker final : public Node {
   void handle_copy(Instant now, const Address& sibling, const tracking::Copy& copy);
   [[nodiscard]] std::optional<tracking::Verdicts> hear_member(Instant now, const Address& from,
                                                               const tracking::Statement& statement);
+  void handle_claims(Instant now, const Address& from, const tracking::SeatClaims& claims);
+  [[nodiscard]] tracking::Refusal check_ticket(Instant now, const Address& from, const Request& request,
+                                               Reply& reply);
+  void release_seat(Instant now, const Address& member);
   void count_report(const Presence& report);
-  void dismiss(const Address& member);
+  void dismiss(Instant now, const Address& member);
   void tell_siblings(Instant now, tracking::Copy copy);
   [[nodiscard]] bool is_sibling(std::uint64_t secret) const;
   [[nodiscard]] bool is_learning_seats(Instant now) const;
@@ -160,6 +167,8 @@ class Tracker final : public Node {
   tracking::CookieJar cookies_;
   tracking::OriginRecord origin_;
   tracking::TicketDesk desk_;
+  tracking::Door door_;
+  tracking::SeatRegistry seats_;
   tracking::Roster roster_;
   tracking::Ledger ledger_;
   std::map<Rung, tracking::Ledger> rung_ledgers_;

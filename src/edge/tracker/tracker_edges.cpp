@@ -10,6 +10,7 @@ using namespace tracking;
 void Tracker::follow(Instant now, const EventState& event) {
   origin_.follow(now, event.beacon, event.time(now));
   if (event.secrets) desk_.set_secrets(*event.secrets);
+  if (event.secrets) door_.set_secrets(*event.secrets);
 }
 
 void Tracker::set_level(Level level, bool one_quality) {

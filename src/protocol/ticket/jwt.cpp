@@ -1,5 +1,6 @@
 #include "protocol/ticket/jwt.h"
 
+#include <charconv>
 #include <nlohmann/json.hpp>
 
 #include "base/crypto/base64.h"
@@ -113,6 +114,13 @@ std::string write_ticket(const Crypto& crypto, const EventKey& issuer, const Cha
 
 tl::expected<Ticket, Flaw> read_ticket(const Crypto& crypto, const Key& issuer, const ChannelId& channel,
                                        std::string_view token, EventTime now) {
+  std::optional<std::uint64_t> holder;
+  if (const std::size_t mark = token.find('~'); mark != std::string_view::npos) {
+    const auto [end, error] =
+        std::from_chars(token.data() + mark + 1, token.data() + token.size(), holder.emplace(), 16);
+    if (error != std::errc{} || end != token.data() + token.size()) return tl::unexpected{Flaw::kMalformed};
+    token = token.substr(0, mark);
+  }
   const auto claims = signed_claims(crypto, issuer, token);
   if (!claims) return tl::unexpected{claims.error()};
   const auto expires = time_of(member(*claims, "exp"));
@@ -120,7 +128,7 @@ tl::expected<Ticket, Flaw> read_ticket(const Crypto& crypto, const Key& issuer, 
   if (!names(member(*claims, "aud"), channel)) return tl::unexpected{Flaw::kOtherEvent};
   if (now >= *expires) return tl::unexpected{Flaw::kExpired};
   if (time_of(member(*claims, "nbf")).value_or(now) > now + kClockLeeway) return tl::unexpected{Flaw::kEarly};
-  return Ticket{seat_of(*claims, token), *expires, member(*claims, "scope") == kRelayScope};
+  return Ticket{seat_of(*claims, token), *expires, member(*claims, "scope") == kRelayScope, holder};
 }
 
 Result<Key> read_issuer(std::string_view text) {

@@ -8,12 +8,15 @@ namespace mixcast::ticket {
 
 // It must fit in one datagram.
 inline constexpr std::size_t kMaxTicketBytes = 1000;
+inline constexpr std::size_t kMaxShownBytes = kMaxTicketBytes + 17;  // With its holder.
 
 // Its times are Unix time.
 struct Ticket {
   std::string seat;  // What only one viewer at a time may have: `sub`, or else `jti`, or else the token.
   EventTime expires;
   bool relay = false;  // Its holder may let others in, as a tracker does: `scope` is "mixcast:relay".
+  // Who shows it, if "~" and a hex number follow the token. A page is one holder to trackers and web servers.
+  std::optional<std::uint64_t> holder;
 };
 
 // JSON holds only UTF-8. Names that differ in other bytes would become one seat.

@@ -38,7 +38,7 @@ void layout(Io& io, Field<Io, Receipt>& receipt) {
 template <typename Io>
 void layout(Io& io, Field<Io, ticket::Envelope>& envelope) {
   io.bytes(envelope.sender);
-  io.sized(envelope.box, ticket::kMaxTicketBytes + sizeof(Tag));
+  io.sized(envelope.box, ticket::kMaxShownBytes + sizeof(Tag));
 }
 
 template <typename Io>
@@ -349,6 +349,35 @@ void layout(Io& io, Field<Io, EdgeAnswer>& answer) {
   }
 }
 
+template <typename Io>
+void layout(Io& io, Field<Io, EdgeList>& list) {
+  io.u32(list.token);
+  io.time(list.issued);
+  io.count(list.hosts, kMaxEdgeHosts);
+  for (auto& host : list.hosts) io.u64(host);
+  io.bytes(list.signature);
+}
+
+template <typename Io>
+void layout(Io& io, Field<Io, SeatClaims>& all) {
+  io.u32(all.token);
+  io.u64(all.door);
+  io.flags(all.by_http);
+  io.count(all.claims, kMaxSeatClaims);
+  for (auto& claim : all.claims) {
+    io.u64(claim.seat);
+    io.u64(claim.holder);
+    io.choice(claim.step, SeatClaim::Step::kLeave);
+  }
+  io.bytes(all.mac);
+}
+
+template <typename Io>
+void layout(Io& io, Field<Io, SeatAnswer>& answer) {
+  io.u32(answer.token);
+  io.u64(answer.refused);
+}
+
 template <std::size_t kIndex = 0>
 std::optional<Message> decode_body(int index, Decoder& decoder) {
   if constexpr (kIndex == std::variant_size_v<Message>) {
@@ -402,6 +431,12 @@ SignedClaim sign_claim(const Crypto& crypto, const EventKey& key, const Claim& c
 bool is_authentic(const Crypto& crypto, const ChannelId& channel, const SignedClaim& held) {
   std::array<std::uint8_t, kMaxDatagram> buffer;
   return crypto.verify(channel, kClaimContext, signed_bytes(held.claim, buffer), held.signature);
+}
+
+Tag mac_of(const Crypto& crypto, const ticket::Secrets& secrets, SeatClaims claims) {
+  std::array<std::uint8_t, kMaxDatagram> buffer;
+  claims.mac = {};
+  return crypto.mac(crypto.derive(secrets.envelopes(), "seat claims"), signed_bytes(claims, buffer));
 }
 
 SignedEdgeReport sign_report(const Crypto& crypto, const EventKey& edge, const EdgeReport& report) {

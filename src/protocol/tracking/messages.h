@@ -27,6 +27,8 @@ inline constexpr std::size_t kMaxShards = 128;
 inline constexpr std::size_t kMaxEdgeNeighbors = 4;
 inline constexpr std::size_t kMaxEdgeUrlBytes = 200;
 inline constexpr std::size_t kMaxRevokedEdges = 32;
+inline constexpr std::size_t kMaxEdgeHosts = 160;
+inline constexpr std::size_t kMaxSeatClaims = 64;
 inline constexpr Duration kEdgeReportPeriod = 250ms;
 
 // In place of the origin's address: "where you have reached this tracker".
@@ -231,8 +233,42 @@ struct EdgeAnswer {
   std::vector<EdgeContact> neighbors;  // Other edges that have room.
 };
 
-using Message = std::variant<Request, Reply, Introduce, Knock, Announce, Status, Statement, Verdicts,
-                             VersionNotice, Copy, Errand, Referral, SignedEdgeReport, EdgeAnswer>;
+// The hosts of the event's edges. A tracker proposes it to the origin, which dates and signs it. It then goes
+// from the tracker to each edge, and from each shard to its viewers.
+struct EdgeList {
+  std::uint32_t token = 0;
+  EventTime issued;
+  std::vector<std::uint64_t> hosts;  // See tag_of_host().
+  Signature signature{};
+};
+
+// What a *door* says of a ticket's seat. A door is a shard, or a web server's HTTP stream or HLS.
+struct SeatClaim {
+  enum class Step : std::uint8_t { kEnter, kStay, kLeave };
+
+  std::uint64_t seat = 0;
+  std::uint64_t holder = 0;
+  Step step = Step::kEnter;
+};
+
+// Door to each of the link's trackers.
+struct SeatClaims {
+  std::uint32_t token = 0;
+  std::uint64_t door = 0;
+  bool by_http = false;
+  std::vector<SeatClaim> claims;
+  Tag mac{};  // By the secrets of the event's tickets.
+};
+
+// Tracker to door.
+struct SeatAnswer {
+  std::uint32_t token = 0;
+  std::uint64_t refused = 0;  // A bit for each claim.
+};
+
+using Message =
+    std::variant<Request, Reply, Introduce, Knock, Announce, Status, Statement, Verdicts, VersionNotice, Copy,
+                 Errand, Referral, SignedEdgeReport, EdgeAnswer, EdgeList, SeatClaims, SeatAnswer>;
 
 // Of what comes from a host that has a tracker, these are for our tracker: an Announce, a Copy or an Errand.
 constexpr bool is_for_tracker(ByteView datagram) {
@@ -250,5 +286,6 @@ constexpr bool is_for_tracker(ByteView datagram) {
                                            const EdgeReport& report);
 // Its certificate too.
 [[nodiscard]] bool is_authentic(const Crypto& crypto, const ChannelId& channel, const SignedEdgeReport& held);
+[[nodiscard]] Tag mac_of(const Crypto& crypto, const ticket::Secrets& secrets, SeatClaims claims);
 
 }  // namespace mixcast::tracking

@@ -35,7 +35,7 @@ class Wallet {
   // What keeps us out, if anything does.
   [[nodiscard]] std::optional<ticket::Flaw> flaw() const;
   [[nodiscard]] bool has_ticket() const {
-    return !ticket_.empty() && ticket_.size() <= ticket::kMaxTicketBytes;
+    return !ticket_.empty() && ticket_.size() <= ticket::kMaxShownBytes;
   }
 
  private:

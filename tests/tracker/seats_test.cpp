@@ -1,0 +1,119 @@
+#include <gtest/gtest.h>
+
+#include "edge/tracker/door.h"
+#include "edge/tracker/seat_registry.h"
+
+namespace mixcast::tracking {
+namespace {
+
+using Standing = Door::Standing;
+
+constexpr std::uint64_t kSeat = 7;
+
+// Viewers that show one ticket at doors of their own, and two registries.
+class OneSeat : public testing::Test {
+ protected:
+  struct Guest {
+    Door door;
+    std::uint64_t holder = 0;
+    bool asks = true;
+    bool door_lives = true;
+    Duration served{};
+  };
+
+  Guest& enter(std::uint64_t holder, bool by_http = false) {
+    const Crypto& crypto = real_crypto();
+    Guest& guest = guests_.emplace_back(
+        Guest{{crypto, {}, by_http, Seed{static_cast<std::uint8_t>(guests_.size())}}, holder});
+    guest.door.set_trackers({Address::loopback(0), Address::loopback(1)});
+    guest.door.set_secrets(ticket::Secrets::of_event(crypto, crypto.event_key({}), {}));
+    run_for(300ms);
+    return guest;
+  }
+  void run_for(Duration span) {
+    for (Guest& guest : guests_) guest.served = {};
+    for (const Instant end = now_ + span; now_ < end; now_ += 100ms) {
+      for (Guest& guest : guests_) {
+        if (guest.door_lives) step(guest);
+      }
+      for (SeatRegistry& registry : registries_) registry.sweep(now_, 1);
+    }
+  }
+  void step(Guest& guest) {
+    if (guest.asks && guest.door.hold(now_, kSeat, guest.holder, now_ + 1s) == Standing::kGranted)
+      guest.served += 100ms;
+    std::array<std::uint8_t, kMaxDatagram> buffer{};
+    while (const auto sent = guest.door.poll_transmit(now_, buffer)) {
+      if (trackers_down_) continue;
+      const auto all = std::get<SeatClaims>(decode({}, ByteView{buffer}.first(sent->size)).value());
+      SeatAnswer answer{all.token};
+      for (std::size_t i = 0; i < all.claims.size(); ++i) {
+        if (!registries_.at(sent->to.port).hear(now_, {all.door, all.by_http}, all.claims[i]))
+          answer.refused |= 1U << i;
+      }
+      guest.door.handle_answer(now_, answer);
+    }
+  }
+
+  Instant now_{1h};
+  std::array<SeatRegistry, 2> registries_;
+  std::deque<Guest> guests_;
+  bool trackers_down_ = false;
+};
+
+TEST_F(OneSeat, GoesToTheNextHolderOnlyWhenTheFirstHasLeft) {
+  Guest& first = enter(1);
+  const Guest& second = enter(2, true);
+  run_for(1min);
+  EXPECT_EQ(first.served, 1min);
+  EXPECT_EQ(second.served, 0s);
+  first.asks = false;
+  run_for(10s);
+  EXPECT_GE(second.served, 8s);
+}
+
+TEST_F(OneSeat, ServesAPageByTheMeshAndByHttpAfterItHasTriedSeveralEdges) {
+  const Guest& mesh = enter(1);
+  const Guest& stream = enter(1, true);
+  for (int i = 0; i < 8; ++i) enter(1, true).asks = false;
+  run_for(2min);
+  EXPECT_EQ(mesh.served, 2min);
+  EXPECT_EQ(stream.served, 2min);
+}
+
+TEST_F(OneSeat, FollowsItsHolderAtOnceFromAnEdgeThatHasDied) {
+  Guest& before = enter(1);
+  run_for(30s);
+  before.door_lives = false;
+  const Guest& after = enter(1);
+  run_for(1min);
+  EXPECT_EQ(after.served, 1min);
+}
+
+TEST_F(OneSeat, ServesOnlyOneOfTwoWhoPoseAsOneHolder) {
+  const Guest& first = enter(1);
+  const Guest& second = enter(1);
+  run_for(1min);
+  run_for(10min);
+  EXPECT_LT(first.served + second.served, 13min);
+}
+
+TEST_F(OneSeat, ComesBackToItsHolderAfterAllTrackersHaveRestarted) {
+  const Guest& first = enter(1);
+  const Guest& second = enter(2);
+  run_for(20s);
+  registries_ = {};
+  run_for(1min);
+  EXPECT_EQ(first.served, 1min);
+  EXPECT_LE(second.served, kSeatRenewal);
+}
+
+TEST_F(OneSeat, IsGivenAndKeptWhileTheTrackersAreDown) {
+  trackers_down_ = true;
+  const Guest& guest = enter(1);
+  run_for(1min);
+  EXPECT_GE(guest.served, 58s);
+}
+
+}  // namespace
+}  // namespace mixcast::tracking
