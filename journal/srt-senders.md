@@ -59,7 +59,8 @@ But a trace showed no resend at all for 10 s: libsrt 1.5 resends nothing while n
 that to every caller, for gosrt's sake. Now the answer echoes the caller's flag, and the printed address turns it off. Other callers get no window.
 
 The new test then hung in two runs of five, after the encoder's last write. libsrt 1.5.1 seems to sleep through a window that opens then, so each probe also reports
-a packet that we have as lost, which wakes it.
+a packet that we have as lost, which wakes it. Two more runs of 15 got nothing through: libsrt sends no ACK while the oldest packet is missing, so the window
+is now announced by an ACK of our own.
 
 Through a proxy that passes half of the packets, 478 of a possible 500 came out in time, against 1 before. The encoder sent 3,844 packets, against 53,265.
 A window that grows while nothing is overdue makes that 465 and 6,600. We pay that, since a fixed one would throttle a stream behind other traffic's long queue.

@@ -52,6 +52,7 @@ TEST_F(SrtWindowing, TheWindowGrowsWhileNothingIsOverdueAndShrinksWhenSomethingI
 
 TEST_F(SrtWindowing, SilenceWidensTheWindowBeyondAllThatMayHaveBeenLost) {
   lose_one_for(2s);
+  EXPECT_TRUE(window.poll_probe(now));  // The sender has yet to hear of the window.
   EXPECT_FALSE(window.poll_probe(now + 100ms));
   ASSERT_TRUE(window.poll_probe(now += 150ms));
   EXPECT_GT(window.size(), 1001);

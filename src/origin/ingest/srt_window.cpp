@@ -50,8 +50,11 @@ void SrtWindow::handle_ack(std::uint32_t number, std::optional<Duration> rtt) {
 }
 
 bool SrtWindow::poll_probe(Instant now) {
-  if (!congested_ || now - quiet_since_ < kSilence + 2 * least_rtt_) return false;
-  quiet_since_ = now;
+  const Duration patience = kSilence + 2 * least_rtt_;
+  const bool silent = now - quiet_since_ >= patience;
+  if (!congested_ || now - probed_ < patience || !(silent || overdue_)) return false;
+  probed_ = now;
+  if (!silent) return true;
   probe_packets_ = std::min(2 * probe_packets_, kMostPackets);
   // What was sent before the window came into force may reach beyond it.
   const std::int32_t beyond = std::max(packets_between(acknowledged_, newest_) + 1 - size().value_or(0), 0);

@@ -23,8 +23,8 @@ class SrtWindow {
   void handle_data(Instant now, std::uint32_t number, std::uint32_t timestamp_us);
   // Of an ACK that libsrt sends. A light one has no RTT.
   void handle_ack(std::uint32_t number, std::optional<Duration> rtt);
-  // Whether to send the last ACK again, with the present window. If the end of a window is lost, only a
-  // further packet can show that, so silence widens it.
+  // Whether to send the last ACK again, with the present window: libsrt sends none while it waits. If the end
+  // of a window is lost, only a further packet can show that, so silence widens it.
   [[nodiscard]] bool poll_probe(Instant now);
 
   // In packets, from the acknowledged one on. None while the line has never been congested.
@@ -40,6 +40,7 @@ class SrtWindow {
   Duration least_rtt_ = 1s;
   Instant waiting_since_ = kNever;  // For the acknowledged packet, though a later one has come.
   Instant quiet_since_ = kNever;
+  Instant probed_ = kLongAgo;
   double earned_ = 0;
   std::int32_t widened_ = 0;        // By probes.
   std::int32_t probe_packets_ = 0;  // Doubles while the silence lasts.
