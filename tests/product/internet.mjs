@@ -76,7 +76,8 @@ export class Internet {
     const blockUdp = () => shell(router.enter, "nft insert rule inet home forward meta l4proto udp drop");
     if (!udp) blockUdp();
     const sentBytes = () => JSON.parse(shell([], `ip -json -stats link show home${number}`))[0].stats64.rx.bytes;
-    return { ip, enter: laptop.enter, sentBytes, blockUdp };
+    const setDownlink = (kbps) => shell([], `tc qdisc replace dev home${number} root handle 1: tbf rate ${kbps}kbit burst 6400 latency 200ms`);
+    return { ip, enter: laptop.enter, sentBytes, blockUdp, setDownlink };
   }
 
   async #namespace() {
