@@ -6,14 +6,19 @@
 //   time on the screen = timestamp + offset
 //
 // Each arriving frame tells the least offset at which it could still be presented: its need. The offset rises at
-// once when recent needs exceed it, and otherwise glides to them plus the fan's reserve.
+// once when recent needs exceed it, and otherwise glides to them plus a cushion and the fan's reserve.
 
 const WINDOW_MS = 2000;
+const SAME_MOMENT_MS = 10;
 const LATEST_MS = 150;
 const MAX_JITTER_MS = 40; // Needs that have fallen by more are the viewer catching up, and are not waited for.
 const JUMP_ABOVE_MS = 300;
 const HURRY = 0.15; // The viewer changes its pace by up to a tenth.
-const DAWDLE = 0.05;
+const DAWDLE = 0.1;
+// A muxer may gather audio into batches. Each comes up to a picture late, and a tenth of its length later still while the
+// viewer slows down. Without a cushion of this share of a batch, each would leave a hole.
+const BATCH_CUSHION = 0.35;
+const UNBATCHED_MS = 50;
 // Sound needs more time than a picture. Up to 60 ms of lag go unnoticed (EBU R 37); a third is left for errors.
 const SOUND_MAY_LAG_MS = 40;
 
@@ -38,6 +43,16 @@ class Need {
     this.value = Math.max(latest[0], Math.min(usual, latest.at(-1) + MAX_JITTER_MS));
   }
 
+  // The longest batch lately. Its frames come at once, so their needs differ by its length.
+  get batchMs() {
+    let [longest, first] = [0, this.#samples[0]];
+    for (const sample of this.#samples) {
+      if (sample.at - first.at > SAME_MOMENT_MS) first = sample;
+      longest = Math.max(longest, first.ms - sample.ms);
+    }
+    return longest;
+  }
+
   // A track that has fallen silent while the other goes on must not hold it back.
   forgetIfSilent(now) {
     if (now - this.#samples.at(-1)?.at > WINDOW_MS) [this.#samples, this.value] = [[], -Infinity];
@@ -48,6 +63,7 @@ export class PlayoutClock {
   #picture = new Need(PICTURES_COVERED);
   #sound = new Need(1);
   #reserveMs;
+  #cushionMs = 0;
   #advancedAt = 0;
   offset = -Infinity;
 
@@ -72,14 +88,16 @@ export class PlayoutClock {
 
   noteSound(now, need) {
     this.#sound.note(now, need);
+    this.#cushionMs = BATCH_CUSHION * Math.max(0, this.#sound.batchMs - UNBATCHED_MS);
+    this.#picture.forgetIfSilent(now);
   }
 
   advance(now) {
     const elapsed = now - this.#advancedAt;
     this.#advancedAt = now;
     const need = Math.max(this.#picture.value, this.#sound.value - SOUND_MAY_LAG_MS);
-    const excess = this.offset - need - this.#reserveMs;
-    if (!(this.offset >= need) || need === -Infinity) this.offset = need;
+    const excess = this.offset - need - Math.max(this.#reserveMs, this.#cushionMs);
+    if (!(this.offset >= need) || need === -Infinity) this.offset = need + this.#cushionMs;
     else if (excess > JUMP_ABOVE_MS) this.offset -= excess;
     else this.offset -= Math.max(-DAWDLE * elapsed, Math.min(excess, HURRY * elapsed));
   }
