@@ -36,8 +36,9 @@ get_filename_component(page ${CMAKE_CURRENT_BINARY_DIR}/../watch-page ABSOLUTE)
 file(MAKE_DIRECTORY ${page}/player ${CMAKE_CURRENT_BINARY_DIR}/player)
 # index.html has its own script and styles inside. The modules beside it are for scripts that run a Peer by themselves.
 set(built ${web}/../build-wasm)
+embed(caption_decoder.js ${built}/caption_decoder.js)
 file(GLOB page_files ${built}/index.html ${built}/software_verifier.js ${built}/viewer.wasm ${built}/worker.js
-     ${modules}/mpegts.js/dist/mpegts.js
+     ${built}/caption_decoder.js ${modules}/mpegts.js/dist/mpegts.js
      ${web}/peer.js ${web}/safety_net.js ${web}/style.css ${web}/player/bytes.js ${web}/player/segments.js)
 file(GLOB_RECURSE stale ${page}/*)
 foreach(path IN LISTS page_files)

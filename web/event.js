@@ -5,16 +5,17 @@ const PERIOD_A_VIEWER_MS = 50; // So the whole audience asks at most twenty time
 const UNCOUNTED_AUDIENCE = 1200; // For a web host's fixed copy, which has no count.
 
 // Calls `onEvent` with each answer, also after the end: the next event has the same link.
-// While the site is down, `tunnel` is "closed", and nobody says that the event has ended.
+// While the site is down, `open` is false, and nobody says that the event has ended.
 export async function followEvent(channel, onEvent) {
   const url = new URL(`${channel}/event.json`, location);
   for (let event = { viewers: 0 }; ; await pause(event)) {
     try {
       const answer = await fetch(url, { signal: AbortSignal.timeout?.(10_000) });
       event = answer.status === 404 ? {} : await answer.json();
+      if (event.tunnel) event.open = event.tunnel !== "closed";
       event.poster &&= new URL(event.poster, url).href;
     } catch {
-      event = { ...event, tunnel: "closed", ended: false, interrupted: false };
+      event = { ...event, open: false, ended: false, interrupted: false };
     }
     onEvent(event);
   }

@@ -4,38 +4,49 @@ import { serveEmbedder } from "./embedding.js";
 import { followEvent } from "./event.js";
 import { byId } from "./page.js";
 import { canRun, newLinkSecret, parseLink, Peer } from "./peer.js";
+import { hex } from "./player/bytes.js";
 import { HlsPlayer } from "./player/hls_player.js";
-import { Route } from "./route.js";
+import { maxHeightFor } from "./player/wish.js";
 import { Screen } from "./screen.js";
 import { storage } from "./storage.js";
 import { Supply } from "./stream/supply.js";
 
 const FRESH_ANSWER_MS = 4000; // An answer of the site's that comes sooner after the end may be from before it.
 const LAST_VIDEO_MS = 6000; // A viewer that joins sooner after the end would play its last seconds again.
+const RETRY_MS = 1000; // After a viewer has broken, as when its files could not be fetched.
+const HLS_AFTER_MS = 5000; // For the verified ways to be tried, and between two tries of HLS.
+const EDGE_DELAY_MS = 1200; // Behind edges, a viewer keeps enough in hand to notice that one has died, and to reach the next.
 
 const link = parseLink(location.hash);
 const relays = link?.options.getAll("relay") ?? [];
+// A ticket's seat belongs to a link key, so a page that goes leaves its key to the next. No goodbye has to arrive.
+// The holder's name tells servers that this page's HTTP stream and its viewer are one fan.
+const seat = link?.options.get("ticket") && storage.borrow(`seat-${link.id}`, () => ({ linkSecret: newLinkSecret(), holder: hex(newLinkSecret().slice(0, 8)) }));
+if (seat) link.options.set("ticket", `${link.options.get("ticket").split("~")[0]}~${seat.holder}`);
 const ticket = link?.options.get("ticket");
 const sharing = byId("sharing");
 const ownSite = new URL(".", location).href;
 let supply = link && openSupply(); // Before all else, so that its request has the connection that the page came by.
 const screen = new Screen(() => supply.openVideo());
-// A ticket's seat belongs to a link key, so a page that goes leaves its key to the next. No goodbye has to arrive.
-const linkSecret = ticket ? storage.borrow(`key-${link.id}`, newLinkSecret) : undefined;
-let route = null; // To the mesh. Its code is fetched behind the first picture.
+let peer = null; // The viewer in the mesh. Its code is fetched behind the first picture.
+let brokeAt = -Infinity;
+let hasConnected = false; // By any verified way.
+let hlsTriedAt = 0;
 let meshStatus = null;
-let hls = null; // Its player, while that is on the screen. The route goes on beside it.
+let hls = null; // Its player, while that is on the screen. The verified ways go on beside it.
 let endedAt = null; // When the end was last heard of.
 let playedOutAt = -Infinity; // When a viewer last told of it.
 let videoAt = -Infinity; // When video last came.
 let siteIsBehind = false; // Video has begun since it said "ended".
 
-// The audience spreads over the link's edges. The page's own site comes first if it is one of them, and else last.
+// The audience spreads over the link's edges. The page's own site comes first if it is one of them, and else after them.
+// If that site is a tracker's, it is `broadcast`. Its standby is then among the other trackers, with a site like it.
 function openSupply() {
   const shuffled = (list) => list.map((each) => [Math.random(), each]).sort(([a], [b]) => a - b).map(([, each]) => each);
   const edges = [...shuffled(link.options.getAll("edge")), ...shuffled(relays)];
   const first = edges.filter((edge) => edge.replace(/\/?$/, "/") === ownSite);
-  return new Supply(link, [...first, byId("first-edge")?.href, ...edges, ownSite], steer);
+  const partners = link.trackers.includes(location.host) ? link.trackers.map((tracker) => `${location.protocol}//${tracker}/`) : [];
+  return new Supply(link, [...first, byId("first-edge")?.href, ...edges, ownSite, ...partners], steer, { maxHeight: maxHeightFor(byId("screen")) });
 }
 
 // A phone pays for upload with its battery and its data plan, and is cut off in the background.
@@ -46,23 +57,33 @@ function sharesByDefault() {
   return storage.lasts && !isPhone && !saveData && type !== "cellular";
 }
 
-function uploadLimit(relay) {
-  if (relay || !sharing.checked) return 0;
+function uploadLimit() {
+  if (!sharing.checked) return 0;
   const kbps = parseInt(link.options.get("upload_kbps"));
   return kbps >= 0 ? Math.min(kbps, 1e6) : undefined;
 }
 
-function openPeer(relay) {
+function joinMesh() {
   const waitingSince = window.peer ? Date.now() : performance.timeOrigin;
+  const [shard] = supply.trackers;
+  const leastDelayMs = shard || screen.event.edges?.length ? EDGE_DELAY_MS : 0;
   // The link's `events` logs each segment. Off, since only tests and benchmarks read that. There is no gain to measure,
   // and no journal entry.
-  return new Peer(link, { maxUploadKbps: uploadLimit(relay), relay, linkSecret, waitingSince, preferredTrackers: supply.trackers, logEvents: link.options.has("events") });
+  const own = new Peer(link, { maxUploadKbps: uploadLimit(), linkSecret: seat?.linkSecret, waitingSince, shard, leastDelayMs, logEvents: link.options.has("events") });
+  window.peer = peer = own;
+  own.addEventListener("status", () => {
+    if (peer !== own) return;
+    meshStatus = own.status;
+    if (meshStatus.state === "broken") [peer, brokeAt] = [null, performance.now()];
+    steer();
+  });
+  supply.follow(own);
 }
 
 function leave() {
   supply?.close();
-  route?.leave();
-  supply = route = meshStatus = null;
+  peer?.leave();
+  supply = peer = meshStatus = null;
 }
 
 // Nothing verifies HLS. So it comes only from the sites that the event names, never from the link's.
@@ -80,10 +101,11 @@ function stopHls() {
   screen.player.use();
 }
 
-// A proxy may pass a relay's plain answers, but not its WebSocket. If any way has ever connected, the line is just down.
+// A proxy may pass a relay's plain answers, but not an endless one. If any way has ever connected, the line is just down.
 async function considerHls() {
-  const isLastResort = () => !hls && endedAt === null && !route?.hasConnected && !supply?.isServed;
-  if (!isLastResort()) return;
+  const isLastResort = () => !hls && endedAt === null && !hasConnected;
+  if (!isLastResort() || performance.now() - hlsTriedAt < HLS_AFTER_MS) return;
+  hlsTriedAt = performance.now();
   const answers = await Promise.all(hlsSites().map((site) => HlsPlayer.find(site, ticket)));
   if (isLastResort() && answers.some(({ url }) => url)) startHls();
 }
@@ -110,7 +132,7 @@ function handleStatus(status) {
     stopHls();
   }
   if (hls || endedAt !== null) return;
-  screen.showWay(route?.relay || supply.isConfined || !canRun() ? "tunneled" : "mesh");
+  screen.showWay(supply.isConfined || meshStatus?.state === "unsupported" || !canRun() ? "tunneled" : "mesh");
   screen.update(status);
 }
 
@@ -120,30 +142,18 @@ function followHls() {
   screen.update(hls.status);
 }
 
-function handleMove({ peer }) {
-  window.peer = peer;
-  meshStatus = peer.status;
-  supply.follow(peer);
-}
-
-function joinMesh() {
-  const onStatus = (status) => {
-    meshStatus = status;
-    steer();
-  };
-  route = new Route(relays, { openPeer, needsNoTunnel: () => supply.needsNoTunnel, onMove: handleMove, onStatus, onNoAnswer: considerHls });
-  offerSiteTunnel();
-}
-
-const offerSiteTunnel = () => route?.setSiteTunnel(screen.event.tunnel === "open" ? ownSite : null);
-
 // Ten times a second, and whenever there is news.
 function steer() {
   if (hls) followHls();
   if (!supply) return;
-  if (!route && canRun() && (screen.player.showing || supply.hasNoHeadStart)) joinMesh();
+  if (!peer && canRun() && performance.now() - brokeAt > RETRY_MS && (screen.player.showing || supply.hasNoHeadStart)) joinMesh();
+  const wish = (supply.wish = screen.player.wish);
+  peer?.wishFor(wish);
+  hasConnected ||= supply.isServed || Boolean(meshStatus?.connected);
   if (!canRun() && supply.isRefused && !hls && endedAt === null && hlsSites().length > 0) startHls();
-  handleStatus(supply.steer(meshStatus ?? { state: !canRun() && supply.isRefused ? "unsupported" : "joining" }));
+  considerHls();
+  const lacksMesh = !canRun() || meshStatus?.state === "unsupported";
+  handleStatus(supply.steer(!lacksMesh && meshStatus ? meshStatus : { state: lacksMesh && supply.isRefused ? "unsupported" : "joining" }));
 }
 
 // After the end the page joins again, for the next event. It says "ended" until that plays, or its site is open.
@@ -151,7 +161,7 @@ function steer() {
 function handleEvent(event) {
   const now = performance.now();
   screen.describe(event);
-  if (["open", "full"].includes(event.tunnel)) {
+  if (event.open) {
     siteIsBehind = false;
     if (now - endedAt > FRESH_ANSWER_MS) endedAt = null;
   }
@@ -162,13 +172,12 @@ function handleEvent(event) {
     screen.player.reopen();
   }
   supply?.addEdges(event.edges);
-  offerSiteTunnel();
 }
 
 sharing.checked = storage.get("sharing") ?? sharesByDefault();
 sharing.addEventListener("change", () => {
   storage.set("sharing", sharing.checked);
-  route?.limitMeshUpload(uploadLimit());
+  peer?.limitUpload(uploadLimit());
 });
 addEventListener("hashchange", () => location.reload());
 addEventListener("pagehide", leave);

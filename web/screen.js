@@ -5,12 +5,13 @@ import { LivePlayer } from "./player/player.js";
 import { Story, wordsFor } from "./story.js";
 
 // What the audience is doing, as far as a fan in each state can tell. Other states show no count.
-const AUDIENCE = { live: "watching", paused: "watching", buffering: "watching", skipping: "watching", upcoming: "waiting", waiting: "waiting", interrupted: "waiting" };
+const AUDIENCE = { live: "watching", listening: "watching", paused: "watching", buffering: "watching", skipping: "watching", upcoming: "waiting", waiting: "waiting", interrupted: "waiting" };
 const WAYS = ["mesh", "tunneled", "plain", "native"];
 
 export class Screen {
   player;
   state;
+  rung = ""; // The name of the one that plays.
   event = {};
   onUpdate;
   #story = new Story();
@@ -49,6 +50,8 @@ export class Screen {
     if (status.state === "ended" && this.player.controls.paused) this.player.controls.set({ paused: false }); // The next event plays by itself.
     // A player takes a while to open, so it does that while the first keyframe is on its way.
     if (status.state === "live" || (status.state === "joining" && status.neighbors > 0)) this.player.steer();
+    this.rung = status.rung ?? "";
+    if (status.state === "live") this.player.offerRungs(status.rungs ?? [], this.rung);
     this.#showState();
     if (status.state === "live" && this.state === "joining") this.#raiseCurtain();
     byId("stats").hidden = !("neighbors" in status) || this.state === "ended";
@@ -70,7 +73,7 @@ export class Screen {
     const [badge, headline = "", detail = ""] = wordsFor(state, this.#status, this.event);
     const { viewers } = this.event;
     document.body.dataset.state = state;
-    this.player.controls.available = ["live", "paused", "buffering", "skipping"].includes(state);
+    this.player.controls.available = ["live", "listening", "paused", "buffering", "skipping"].includes(state);
     byId("curtain").hidden = state === "live" || state === "paused";
     show({ badge, headline, detail, viewers: viewers > 0 && AUDIENCE[state] ? `${viewers.toLocaleString()} ${AUDIENCE[state]}` : "" });
     this.onUpdate?.();

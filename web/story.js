@@ -10,6 +10,7 @@ const BY_ITSELF = "It will play here by itself. There is no need to reload.";
 // For each state: the badge, then the headline and the detail that cover the picture.
 const WORDS = {
   live: () => ["Live"],
+  listening: () => ["Live", "Audio only"],
   paused: () => ["Paused"],
   joining: () => ["Joining", "Joining the stream"],
   buffering: () => ["Waiting"],
@@ -51,7 +52,7 @@ export class Story {
   stateAt(now, status, event, player) {
     if (status.state === "live") return this.#whileVideoComes(now, status, player);
     if (status.state === "ended") [this.#liveAt, this.reason] = [null, ""]; // What comes now is another event.
-    if (status.state === "unsupported" && (status.edgesAreFull || (status.canTunnel && event.tunnel === "full"))) return "blocked";
+    if (status.state === "unsupported" && status.edgesAreFull) return "blocked";
     if (status.state === "broken") this.reason = BROKEN;
     if (!["broken", "joining", "retrying", "skipping", "paused"].includes(status.state)) return status.state;
     // "No neighbor answers" comes in turn with its own cause.
@@ -61,15 +62,16 @@ export class Story {
     return /waiting for a place/.test(this.reason) ? "busy" : "interrupted";
   }
 
-  #whileVideoComes(now, status, { canPlay, showing, controls }) {
+  #whileVideoComes(now, status, { canPlay, showing, audioOnly, controls }) {
     if (!canPlay) return "unplayable";
-    if (controls.paused || showing) [this.#liveAt, this.reason] = [now, ""];
+    if (controls.paused || showing || audioOnly) [this.#liveAt, this.reason] = [now, ""];
     if (controls.paused) return "paused";
-    if (showing) return "live";
+    if (audioOnly && controls.quality === "audio") return "listening";
+    if (showing || (audioOnly && document.hidden)) return "live";
     return status.skipped_lately ? "skipping" : this.#liveAt === null ? "joining" : "buffering";
   }
 
-  #beforeVideo(now, { connected }, event) {
+  #beforeVideo(now, { connected, edgesAreFull }, event) {
     this.#ignoredSince = connected && /no tracker/.test(this.reason) ? (this.#ignoredSince ?? now) : null;
     if (new Date(event.starts_at) > Date.now()) return "upcoming";
     if (event.interrupted && this.reason) return "interrupted";
@@ -78,8 +80,7 @@ export class Story {
     if (this.reason === BROKEN) return "broken";
     if (/upload|too many/.test(this.reason)) return "busy";
     if (!/no tracker/.test(this.reason)) return "waiting";
-    if (connected && now - this.#ignoredSince > UNKNOWN_EVENT_MS) return event.tunnel ? "waiting" : "outdated";
-    if (connected || event.tunnel === "open") return "joining";
-    return event.tunnel === "full" ? "blocked" : "unreachable";
+    if (connected && now - this.#ignoredSince > UNKNOWN_EVENT_MS) return "open" in event ? "waiting" : "outdated";
+    return connected ? "joining" : edgesAreFull ? "blocked" : "unreachable";
   }
 }

@@ -5,8 +5,8 @@ import { test } from "node:test";
 import { runInNewContext } from "node:vm";
 
 const SCRIPT = readFileSync(new URL("../../web/index.js", import.meta.url), "utf8").replace(/^import .*/gm, "");
-const OPEN = { tunnel: "open", ended: false, fallbacks: ["https://relay.example.org/"] };
-const ENDED = { ...OPEN, tunnel: "closed", ended: true };
+const OPEN = { open: true, ended: false, fallbacks: ["https://relay.example.org/"] };
+const ENDED = { ...OPEN, open: false, ended: true };
 
 class Page {
   state; // What the screen was last given.
@@ -43,14 +43,18 @@ class Page {
         isRefused = true;
         hasNoHeadStart = true;
         steer = (status) => status;
+        trackers = [];
+        follow = nothing;
         addEdges = nothing;
         close = nothing;
       },
-      Route: class {
-        constructor(_, owner) { page.viewer = owner; }
-        setSiteTunnel = nothing;
+      Peer: class {
+        constructor() { page.viewer = this; }
+        addEventListener = (_, hear) => (this.onStatus = (status) => hear((this.status = status)));
+        wishFor = nothing;
         leave = () => (page.viewer = null);
       },
+      maxHeightFor: () => 0,
       HlsPlayer: class {
         static available = () => true;
       },
@@ -64,7 +68,7 @@ class Page {
       if (this.#now % 5000 === 0) this.#hearSite(event);
       shown.add(this.state);
       if (this.hls) this.hls.status = { state };
-      this.viewer?.onStatus({ state });
+      this.viewer?.onStatus({ state, connected: state !== "broken" });
       this.#tick();
     }
     return [...shown];
@@ -81,6 +85,16 @@ for (const [way, canRun] of [["a viewer", true], ["HLS", false]]) {
     assert.deepEqual(page.pass(60, ENDED, "retrying"), ["ended"]);
   });
 }
+
+test("a viewer that could not be loaded is tried again", () => {
+  const page = new Page();
+  for (let failures = 0; failures < 2; ++failures) {
+    const broken = page.viewer;
+    page.pass(0.1, OPEN, "broken");
+    page.pass(1.1, OPEN, "joining");
+    assert.notEqual(page.viewer, broken);
+  }
+});
 
 test("last pictures that follow a long pause are played too", () => {
   const page = new Page();

@@ -4,95 +4,11 @@ import { readdirSync, readFileSync } from "node:fs";
 import { test } from "node:test";
 
 import { Gate, isOverdue } from "../../web/player/gate.js";
-import { Route } from "../../web/route.js";
 import { SafetyNet } from "../../web/safety_net.js";
 import { Story } from "../../web/story.js";
 import { uptime } from "../../web/time.js";
-import { knownIssue } from "./harness.mjs";
 
 const SITE = "https://live.example.org/";
-
-function routeAt(context, relays = []) {
-  let now = 0;
-  context.mock.method(performance, "now", () => now);
-  const openPeer = () => Object.assign(new EventTarget(), { status: {}, left: false, leave() { this.left = true; } });
-  const route = new Route(relays, { openPeer, onMove() {}, onStatus() {}, onNoAnswer() {} });
-  const report = (peer, atS, status) => {
-    [now, peer.status] = [atS * 1000, { state: "joining", ...status }];
-    peer.dispatchEvent(new Event("status"));
-  };
-  route.setSiteTunnel(SITE);
-  return { route, mesh: route.peer, report };
-}
-
-test("a mesh that was only slow gives the origin's tunnel back", (context) => {
-  const { route, mesh, report } = routeAt(context);
-  for (const atS of [0, 5]) report(mesh, atS, { connected: false });
-  const tunnel = route.peer;
-  assert.equal(route.relay, SITE);
-
-  report(tunnel, 6, { connected: true, neighbors: 1 });
-  report(mesh, 7, { connected: true });
-  assert.deepEqual([route.peer === mesh, mesh.left, tunnel.left], [true, false, true]);
-});
-
-test("a fan with UDP does not take that tunnel, however long they wait", (context) => {
-  const { route, mesh, report } = routeAt(context);
-  for (const atS of [0, 60]) report(mesh, atS, { connected: true, neighbors: 0 });
-  assert.equal(route.peer, mesh);
-});
-
-test("a tunnel without video is left for another, ever less often while none has any", (context) => {
-  const { route, mesh, report } = routeAt(context, ["https://relay.example.org/"]);
-  for (const atS of [0, 5]) report(mesh, atS, { connected: false });
-  const moves = [];
-  for (let atS = 6; atS < 200; ++atS) {
-    const { relay, peer } = route;
-    report(peer, atS, { connected: true, neighbors: 1, state: atS < 20 || (atS > 100 && atS < 150) ? "live" : "retrying" });
-    if (route.relay !== relay) moves.push([atS, route.relay === SITE]);
-  }
-  assert.deepEqual(moves, [[28, true], [46, false], [80, true], [158, false], [176, true]]);
-});
-
-test("a server that sends the page away is left at once for the other, and not for the mesh", (context) => {
-  const { route, mesh, report } = routeAt(context, ["https://partner.example.org/"]);
-  for (const atS of [0, 5]) report(mesh, atS, { connected: false });
-  const ways = [route.relay];
-  for (const atS of [6, 6.1, 7]) {
-    report(route.peer, atS, { connected: true, neighbors: 1, sentAway: true });
-    ways.push(route.relay);
-  }
-  assert.deepEqual(ways, [ways[0], SITE, SITE, ways[0]]);
-});
-
-test("a tunnel whose server falls silent is left within a takeover's 3 s", async (context) => {
-  const { route, mesh, report } = routeAt(context, ["https://partner.example.org/"]);
-  for (const atS of [0, 5]) report(mesh, atS, { connected: false });
-  const tunnel = route.peer;
-  report(tunnel, 6, { connected: true, neighbors: 1, state: "live" });
-  report(tunnel, 9, { connected: true, neighbors: 1, state: "paused" });
-  await knownIssue(async () => assert.notEqual(route.peer, tunnel));
-});
-
-test("the only tunnel is kept through a long pause of the event", (context) => {
-  const { route, mesh, report } = routeAt(context);
-  for (const atS of [0, 5]) report(mesh, atS, { connected: false });
-  const tunnel = route.peer;
-  for (const atS of [6, 600]) report(tunnel, atS, { connected: true, neighbors: 1, state: "retrying" });
-  assert.equal(route.peer, tunnel);
-});
-
-test("a viewer that could not be loaded is tried again", (context) => {
-  context.mock.timers.enable({ apis: ["setTimeout"] });
-  const { route, mesh, report } = routeAt(context);
-  for (let failures = 0; failures < 2; ++failures) {
-    const broken = route.peer;
-    report(broken, failures, { state: "broken" });
-    context.mock.timers.tick(1000);
-    assert.notEqual(route.peer, broken);
-  }
-  assert.deepEqual([route.relay, route.peer === mesh], [undefined, false]);
-});
 
 // Sets both of a page's clocks. `sleep(ms)` moves only the wall clock.
 function clocksOf(context) {
@@ -155,11 +71,11 @@ test("the page reads only as much of the safety net's answer as it can use", asy
 test("the words stand still while the viewer's reasons take turns", () => {
   const player = { canPlay: true, showing: true, controls: {} };
   const story = new Story();
-  const statesFor = (now, event, ...reasons) => reasons.map((reason) => story.stateAt(now, { state: "retrying", reason }, event, player));
+  const statesFor = (now, edgesAreFull, ...reasons) => reasons.map((reason) => story.stateAt(now, { state: "retrying", reason, edgesAreFull }, {}, player));
 
-  assert.deepEqual(statesFor(9000, { tunnel: "full" }, "no tracker answers", "no neighbor answers"), ["blocked", "blocked"]);
+  assert.deepEqual(statesFor(9000, true, "no tracker answers", "no neighbor answers"), ["blocked", "blocked"]);
   assert.equal(story.stateAt(10_000, { state: "live" }, {}, player), "live");
-  assert.deepEqual(statesFor(13_000, {}, "no video yet", "waiting for a keyframe"), ["interrupted", "interrupted"]);
+  assert.deepEqual(statesFor(13_000, false, "no video yet", "waiting for a keyframe"), ["interrupted", "interrupted"]);
 });
 
 test("each phrase that the page looks for is still in a reason that the viewer gives", () => {

@@ -73,7 +73,7 @@ story("a viewer that is cut off goes on at an edge from its first missing segmen
   assert.deepEqual([world.edges.a.streams.size, world.played.at(-1).ageMs], [0, 800]);
 });
 
-story("a page that returns to a viewer after trying a tunnel reads it only once", async (world) => {
+story("a viewer that is followed twice is read only once", async (world) => {
   world.open("a");
   await world.run(100);
   for (const viewer of [new Viewer(), world.viewer]) world.supply.follow(viewer);
@@ -86,7 +86,7 @@ story("a page whose ticket another has taken seeks no other way in", async (worl
   await world.run(1000);
   world.edges.a.send(json(5, { reason: "ticket" }));
   await world.run(20_000);
-  assert.deepEqual([world.status.state, world.supply.needsNoTunnel, world.edges.a.requests.length, world.edges.b.requests.length], ["refused", true, 1, 0]);
+  assert.deepEqual([world.status.state, world.edges.a.requests.length, world.edges.b.requests.length], ["refused", 1, 0]);
 });
 
 story("an edge that has its clock and no video is left for another", async (world) => {

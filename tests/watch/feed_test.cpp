@@ -70,12 +70,16 @@ TEST_F(FeedTest, APageBeginsAtTheLastKeyframeAndEndsAtASkip) {
   EXPECT_TRUE(client->ended);
 }
 
-TEST_F(FeedTest, AnEmptyVersionIsNeitherSentNorABreak) {
+TEST_F(FeedTest, AnEmptyVersionIsNoBreakAndOnlyAPageGetsItsLabel) {
+  const auto player = std::make_shared<Client>();
+  feed.add_player(player);
   feed.add_page({}, client);
   play({10});
   feed.play({}, {}, {.id = 11, .born = EventTime{11 * 33ms}});
   play({12});
-  EXPECT_THAT(client->got, ElementsAre(10, 12));
+  EXPECT_THAT(player->got, ElementsAre(10, 12));
+  EXPECT_THAT(client->got, ElementsAre(10, 0, 12));
+  EXPECT_EQ(client->bytes.size(), 3 * 24 + 2);
   EXPECT_FALSE(client->ended);
 }
 

@@ -1,6 +1,8 @@
 /** What the fan sees. */
 export type PlayerState =
   | "live"
+  // The fan has chosen the quality "audio".
+  | "listening"
   | "paused"
   // These pass by themselves.
   | "joining"
@@ -29,6 +31,8 @@ export interface MixcastPlayerEventMap extends HTMLElementEventMap {
   volumechange: Event;
   /** `eventTitle` or `viewers` has changed. */
   infochange: Event;
+  /** `quality`, `rung`, `language`, `captions` or one of their lists has changed. */
+  trackchange: Event;
 }
 
 /** Changes take effect, and show in the properties, a moment later. */
@@ -40,6 +44,20 @@ export class MixcastPlayer extends HTMLElement {
   muted: boolean;
   /** From 0 to 1. */
   volume: number;
+  /** One of `qualities`. */
+  quality: string;
+  /** "auto" and the names of the event's rungs, highest first. Empty if it has one quality. */
+  readonly qualities: string[];
+  /** The name of the rung that plays, or "". */
+  readonly rung: string;
+  /** The audio track: one of `languages`. */
+  language: string;
+  /** Codes of ISO 639-2, such as "eng"; a second track in one language is "eng-2". Empty unless there are several. */
+  readonly languages: string[];
+  /** One of `captionChannels`. */
+  captions: string;
+  /** "off", and those of "CC1" to "CC4" that have carried text. Empty before any has. */
+  readonly captionChannels: string[];
   readonly paused: boolean;
   readonly state: PlayerState;
   readonly eventTitle: string;

@@ -1,8 +1,10 @@
 // <mixcast-player> puts the event's own watch page into a frame, and steers it by messages (web/embedding.js).
 // So the viewer is always of the mesh's version, and no site has to serve WebAssembly or loosen its script policy.
 
-const UNKNOWN = { state: "joining", paused: false, muted: false, volume: 1, title: "", viewers: null };
+const TRACKS = { quality: "auto", rung: "", language: "", captions: "off", qualities: [], languages: [], captionChannels: [] };
+const UNKNOWN = { state: "joining", paused: false, muted: false, volume: 1, title: "", viewers: null, ...TRACKS };
 const EVENTS = { state: "statechange", muted: "volumechange", volume: "volumechange", title: "infochange", viewers: "infochange" };
+for (const name of Object.keys(TRACKS)) EVENTS[name] = "trackchange";
 const STYLE = ":host { display: block; aspect-ratio: 16 / 9; background: #000; } :host([hidden]) { display: none; } iframe { display: block; width: 100%; height: 100%; border: 0; }";
 
 const LOAD_LIMIT_MS = 20_000;
@@ -32,7 +34,7 @@ function keep(link, changes) {
 
 // A server that renders the site can import this too.
 export class MixcastPlayer extends (globalThis.HTMLElement ?? Object) {
-  static observedAttributes = ["src", "ticket", "muted"];
+  static observedAttributes = ["src", "ticket", "muted", "quality", "language", "captions"];
 
   #frame = Object.assign(document.createElement("iframe"), { allow: "autoplay; fullscreen; screen-wake-lock", title: "Live stream" });
   #report = UNKNOWN;
@@ -57,6 +59,16 @@ export class MixcastPlayer extends (globalThis.HTMLElement ?? Object) {
   set muted(muted) { this.#ask({ muted: Boolean(muted) }); }
   get volume() { return this.#report.volume; }
   set volume(volume) { this.#ask({ volume }); }
+  get quality() { return this.#report.quality; }
+  set quality(quality) { this.#ask({ quality }); }
+  get language() { return this.#report.language; }
+  set language(language) { this.#ask({ language }); }
+  get captions() { return this.#report.captions; }
+  set captions(captions) { this.#ask({ captions }); }
+  get rung() { return this.#report.rung; }
+  get qualities() { return this.#report.qualities; }
+  get languages() { return this.#report.languages; }
+  get captionChannels() { return this.#report.captionChannels; }
   get paused() { return this.#report.paused; }
   get state() { return this.#report.state; }
   get eventTitle() { return this.#report.title; }
@@ -86,6 +98,7 @@ export class MixcastPlayer extends (globalThis.HTMLElement ?? Object) {
 
   attributeChangedCallback(name, _, value) {
     if (name === "muted") this.muted = value !== null;
+    else if (name in TRACKS) this[name] = value ?? TRACKS[name];
     else queueMicrotask(() => this.#load()); // Once, if both change.
   }
 
@@ -95,10 +108,11 @@ export class MixcastPlayer extends (globalThis.HTMLElement ?? Object) {
     if (link && this.#link === link) return;
     this.#giveBack();
     this.#link = link;
-    const { paused, muted, volume } = this;
-    this.#wishes ??= { paused, muted, volume };
+    const { paused, muted, volume, quality, language, captions } = this;
+    const kept = { paused, muted, volume, quality, language, captions };
+    this.#wishes ??= { ...kept };
     this.#openFrame();
-    this.#take({ ...UNKNOWN, state: this.src && !isWebLink ? "link" : "joining", paused, muted, volume });
+    this.#take({ ...UNKNOWN, state: this.src && !isWebLink ? "link" : "joining", ...kept });
   }
 
   #openFrame() {
@@ -139,13 +153,13 @@ export class MixcastPlayer extends (globalThis.HTMLElement ?? Object) {
     const wishes = this.#wishes;
     this.#wishes = null;
     if (wishes) this.#ask(wishes);
-    this.#take(data.mixcast);
+    this.#take({ ...UNKNOWN, ...data.mixcast });
   };
 
   #take(report) {
     const before = this.#report;
     this.#report = report;
-    const events = new Set(Object.keys(EVENTS).filter((name) => report[name] !== before[name]).map((name) => EVENTS[name]));
+    const events = new Set(Object.keys(EVENTS).filter((name) => String(report[name]) !== String(before[name])).map((name) => EVENTS[name]));
     for (const type of events) this.dispatchEvent(new Event(type));
   }
 }

@@ -23,11 +23,12 @@ class Run {
   #reader = null;
   #tracks;
   #ended = false;
-  frames = new FrameReader((format) => format === "aac" || playsAudio(format));
+  frames;
   began = performance.now();
   error = null;
 
-  constructor(open, canvas, speaker, reserveMs) {
+  constructor(open, canvas, speaker, reserveMs, audience) {
+    this.frames = new FrameReader((format) => format === "aac" || playsAudio(format), audience);
     const fail = (error) => (this.error ??= error);
     this.clock = new PlayoutClock(reserveMs);
     this.frames.reserveMs = reserveMs;
@@ -91,13 +92,16 @@ export class CodecPlayer {
 
   element = document.createElement("canvas");
   failed = false; // It cannot play this stream.
+  playsAudioOnly = true;
   #open;
+  #audience;
   #speaker = new Speaker();
   #run = null;
   #reserveMs = 0;
   #failures = 0;
 
-  constructor(open) {
+  constructor(open, audience) {
+    this.#audience = audience;
     this.#open = open;
     const everyRefresh = () => {
       this.#run?.advance();
@@ -123,8 +127,12 @@ export class CodecPlayer {
     return this.#speaker.blocked;
   }
 
-  get lacksAudioCodec() {
-    return Boolean(this.#run?.frames.program?.lacksAudioCodec);
+  get frames() {
+    return this.#run?.frames;
+  }
+
+  get shownPts() {
+    return this.#run?.picture.shownPts;
   }
 
   setVolume(volume) {
@@ -140,7 +148,7 @@ export class CodecPlayer {
   steer() {
     if (this.#run?.over) this.#endRun();
     if (this.failed) return;
-    this.#run ??= new Run(this.#open, this.element, this.#speaker, this.#reserveMs);
+    this.#run ??= new Run(this.#open, this.element, this.#speaker, this.#reserveMs, this.#audience);
     this.#run.advance();
   }
 

@@ -1,6 +1,7 @@
-// The buttons over the picture, and their keys: space or K, M, F, and the arrows for the volume.
+// The buttons over the picture, and their keys: space or K, M, F, C for captions, S for the settings, and the arrows for the volume.
 
 import { storage } from "../storage.js";
+import { CHOICES, LISTS, showList } from "./menu.js";
 
 const IDLE_AFTER_MS = 3000;
 const VOLUME_STEP = 0.05;
@@ -19,7 +20,7 @@ const MARKUP = `
     <input type="range" id="volume" aria-label="Volume" min="0" max="1" step="${VOLUME_STEP}">
     <small id="no-sound" hidden>This browser can’t play the sound</small>
     <button id="settings" aria-label="Settings" title="Settings" aria-expanded="false">${icon("", "M14 5h2v4h-2zM8 15h2v4H8z", "M4 7h16M4 17h16")}</button>
-    <label class="menu"><input type="checkbox" role="switch" id="steady"> Fewer glitches, more delay</label>
+    <div class="menu">${LISTS}<label><input type="checkbox" role="switch" id="steady"> Fewer glitches, more delay</label></div>
     <button id="full-screen">${icon("on", "", "M9 4v5H4M15 4v5h5M9 20v-5H4M15 20v-5h5")}${icon("off", "", "M4 9V4h5M20 9V4h-5M4 15v5h5M20 15v5h-5")}</button>
   </div>`;
 
@@ -30,6 +31,10 @@ export class Controls {
   // "Fewer glitches" rides out a stall of 1.5 s. Off, since the page then adds 1.6 s of delay, not 0.1. A fan turns it
   // on when the picture stutters. How many glitches it saves was not measured (journal/player.md).
   steady = storage.get("steady") ?? false;
+  quality = "auto"; // It is not remembered, since the next event has other rungs.
+  language = storage.get("language") ?? "";
+  captions = storage.get("captions") ?? "off";
+  lists = {}; // For each of those three, what the stream has: its `offers`, and the `chosen` one.
   #screen;
   #onChange;
   #blocked = false;
@@ -52,13 +57,19 @@ export class Controls {
     this.#render();
   }
 
-  // Any of `paused`, `muted`, `volume` and `steady`.
+  // Any of `paused`, `muted`, `volume`, `steady`, `quality`, `language` and `captions`.
   set(changes) {
     Object.assign(this, changes);
-    for (const name of ["volume", "steady"]) if (name in changes) storage.set(name, this[name]);
+    for (const name of ["volume", "steady", "language", "captions"]) if (name in changes) storage.set(name, this[name]);
     this.#onChange();
     this.#render();
     this.#wake();
+  }
+
+  offer(choice, offers, chosen) {
+    if (JSON.stringify(this.lists[choice]) === JSON.stringify({ offers, chosen })) return;
+    this.lists[choice] = { offers, chosen };
+    showList(this.#part(choice), offers, chosen);
   }
 
   // Whether there is a picture to control.
@@ -101,16 +112,18 @@ export class Controls {
       clicks[target.closest("button")?.id]?.();
       if (this.#blocked) this.#onChange(); // Any click allows sound.
       if (!target.closest("#settings, .menu")) this.#showMenu(false);
-      if (byPointer) this.#screen.focus({ preventScroll: true }); // Or the space bar would press that button again.
+      if (byPointer && !target.closest("label:has(select)")) this.#screen.focus({ preventScroll: true }); // Or the space bar would press that button again.
     });
     this.#part("volume").oninput = ({ target }) => this.#setVolume(Number(target.value));
+    for (const choice of CHOICES) this.#part(choice).onchange = ({ target }) => this.set({ [choice]: target.value });
     this.#part("steady").onchange = ({ target }) => this.set({ steady: target.checked });
   }
 
   #handleKey(event) {
-    const actions = { k: () => this.#togglePause(), m: () => this.#toggleSound(), f: () => this.#toggleFullScreen(), escape: () => this.#showMenu(false) };
+    const letters = { k: () => this.#togglePause(), m: () => this.#toggleSound(), f: () => this.#toggleFullScreen(), c: () => this.#nextCaptions(), s: () => this.#enterMenu() };
+    const actions = { ...(!event.target.matches("select") && letters), escape: () => this.#leaveMenu() };
     // Space belongs to what has the focus, and outside the picture the arrows scroll.
-    if (!event.target.matches("button, input, summary")) actions[" "] = actions.k;
+    if (!event.target.matches("button, input, select, summary")) actions[" "] = actions.k;
     if (event.target === this.#screen) {
       actions.arrowup = () => this.#setVolume(this.volume + VOLUME_STEP);
       actions.arrowdown = () => this.#setVolume(this.volume - VOLUME_STEP);
@@ -136,6 +149,21 @@ export class Controls {
   #toggleFullScreen() {
     if (document.fullscreenElement) document.exitFullscreen();
     else if (document.fullscreenEnabled) this.#screen.requestFullscreen();
+  }
+
+  #nextCaptions() {
+    const values = this.lists.captions?.offers.map(({ value }) => value) ?? [];
+    if (values.length) this.set({ captions: values[(Math.max(0, values.indexOf(this.captions)) + 1) % values.length] });
+  }
+
+  #enterMenu() {
+    this.#showMenu(true);
+    this.#screen.querySelector(".menu label:not([hidden]) > *").focus();
+  }
+
+  #leaveMenu() {
+    if (document.activeElement.closest(".menu")) this.#screen.focus({ preventScroll: true });
+    this.#showMenu(false);
   }
 
   #showMenu(shown) {

@@ -12,12 +12,14 @@ import { VideoFramer } from "./video_frames.js";
  * @typedef {import("./elementary.js").Label} Label
  * @typedef {import("./tables.js").Track} Track
  * @typedef {ReturnType<typeof parsePacket>} Packet
- * @typedef {{track: Track, stream: ElementaryStream, framer: VideoFramer | AdtsFramer | PesFramer, last?: Packet}} Reader
+ * @typedef {{track: Track, stream: ElementaryStream, framer: VideoFramer | AdtsFramer | PesFramer, last?: Packet, unheard: Frame[]}} Reader
  */
 
 export const PACKET_BYTES = 188;
 const WRAP_MS = 2 ** 33 / 90;
 const MOST_EARLY = 8192; // Packets: half a second at 24 Mbit/s.
+const LONGEST_OVERLAP_MS = 10_000; // Of two languages. More is a jump in the timestamps.
+const MOST_UNHEARD = 64; // Frames of a language that is not played. A muxer may send one over a second before another.
 
 /** @param {Uint8Array} packet */
 export function parsePacket(packet) {
@@ -37,6 +39,9 @@ export function parsePacket(packet) {
 const isDuplicate = ({ counter, payload }, last) => counter === last?.counter && payload.every((byte, at) => byte === last.payload[at]);
 
 export class Demuxer {
+  /** The one of the program's `languages` that is wanted. */
+  language = "";
+  #lastSound = { pid: NaN, pts: NaN };
   #canPlay;
   #rest = new Uint8Array(); // Less than a packet.
   #tables = new Tables();
@@ -52,14 +57,16 @@ export class Demuxer {
     this.#canPlay = canPlay;
   }
 
-  /** The tracks that it reads: the first of video, and the first of AAC or else of other audio. Null before the tables. */
+  /** The tracks that it plays: the first of video, and the wanted language, or else the first of AAC or of other audio. Null before the tables. */
   get program() {
     const { tracks } = this.#tables;
     if (!tracks) return null;
     const sounds = tracks.filter((track) => track.format && !isVideo(track));
     const playable = sounds.filter(({ format }) => this.#canPlay(format));
-    const audio = playable.find(({ format }) => format === "aac") ?? playable.at(0);
-    return { video: tracks.find(isVideo), audio, lacksAudioCodec: sounds.length > 0 && !audio };
+    // A second track in one language is "eng-2".
+    const languages = playable.map(({ language }, i) => `${language}-${playable.slice(0, i + 1).filter((other) => other.language === language).length}`.replace(/-1$/, ""));
+    const audio = playable[languages.indexOf(this.language)] ?? playable.find(({ format }) => format === "aac") ?? playable.at(0);
+    return { video: tracks.find(isVideo), audio, playable, languages, language: languages[playable.indexOf(audio)], lacksAudioCodec: sounds.length > 0 && !audio };
   }
 
   /** @type {(chunk: Uint8Array, label?: Label) => Generator<Frame>} A frame has the label of the chunk with its timestamp. */
@@ -72,7 +79,7 @@ export class Demuxer {
 
   /** @returns {Generator<Frame>} The last picture, for when no other follows it. */
   *flush() {
-    for (const { framer } of this.#readers) yield* framer.flush();
+    for (const reader of this.#readers) yield* this.#played(reader, reader.framer.flush());
   }
 
   /** @type {(packet: Packet, label: Label) => Generator<Frame>} */
@@ -89,19 +96,33 @@ export class Demuxer {
     if (!reader || isDuplicate(packet, reader.last)) return;
     reader.last = packet;
     reader.stream.push(packet, label);
-    yield* reader.framer.read();
+    yield* this.#played(reader, reader.framer.read());
+  }
+
+  /** @type {(reader: Reader, frames: Iterable<Frame>) => Generator<Frame>} A new language goes on where the last has stopped. */
+  *#played(reader, frames) {
+    const { pid } = reader.track;
+    if (isVideo(reader.track)) return yield* frames;
+    for (const frame of frames) reader.unheard = [...reader.unheard.slice(pid === this.program?.audio?.pid ? 0 : -MOST_UNHEARD), frame];
+    if (reader.unheard.length === 0 || pid !== this.program?.audio?.pid) return;
+    for (const frame of reader.unheard.splice(0)) {
+      const aheadMs = frame.pts - this.#lastSound.pts;
+      if (pid !== this.#lastSound.pid && aheadMs < 1 && aheadMs > -LONGEST_OVERLAP_MS) continue;
+      this.#lastSound = { pid, pts: frame.pts };
+      yield frame;
+    }
   }
 
   *#followTables() {
-    const [before, { video, audio } = {}] = [this.#readers, this.program ?? undefined];
-    this.#readers = [video ?? [], audio ?? []].flat().map((next) => before.find(({ track }) => track.pid === next.pid && track.format === next.format) ?? this.#open(next));
-    for (const reader of before) if (!this.#readers.includes(reader)) yield* reader.framer.flush();
+    const [before, { video, playable } = {}] = [this.#readers, this.program ?? undefined];
+    this.#readers = [video ?? [], playable ?? []].flat().map((next) => before.find(({ track }) => track.pid === next.pid && track.format === next.format) ?? this.#open(next));
+    for (const reader of before) if (!this.#readers.includes(reader)) yield* this.#played(reader, reader.framer.flush());
   }
 
   /** @type {(track: Track) => Reader} */
   #open(track) {
     const stream = new ElementaryStream((ms) => (this.#lastMs = ms + WRAP_MS * Math.round(((this.#lastMs ?? ms) - ms) / WRAP_MS)));
     const framer = isVideo(track) ? new VideoFramer(stream, track.format) : track.format === "aac" ? new AdtsFramer(stream) : new PesFramer(stream);
-    return { track, stream, framer };
+    return { track, stream, framer, unheard: [] };
   }
 }

@@ -12,7 +12,7 @@ const MOST_BYTES = 16 << 20; // No frame is this large, so a stream without fram
 const MOST_STAMPS = 256;
 
 /** @type {(bytes: Uint8Array, at: number) => number} */
-const stampMs = (bytes, at) => (((bytes[at] >> 1) & 7) * 2 ** 30 + (u16(bytes, at + 1) >> 1) * 2 ** 15 + (u16(bytes, at + 3) >> 1)) / 90;
+export const stampMs = (bytes, at) => (((bytes[at] >> 1) & 7) * 2 ** 30 + (u16(bytes, at + 1) >> 1) * 2 ** 15 + (u16(bytes, at + 3) >> 1)) / 90;
 
 export class ElementaryStream {
   /** Whether the last PES packet has ended, by its stated length or else by its padding. */

@@ -5,7 +5,10 @@ import { uptime } from "../time.js";
 import { Demuxer } from "./demuxer.js";
 import { OLDEST_MS } from "./gate.js";
 
-/** @typedef {import("./demuxer.js").Frame} Frame */
+/**
+ * @typedef {import("./demuxer.js").Frame} Frame
+ * @typedef {{language?: string, onPicture?: (picture: import("./video_frames.js").Picture) => void}} Audience
+ */
 
 // Between two pictures' timestamps. A longer step is another encoder, and a shorter one is jitter.
 const LONGEST_STEP_MS = { back: 500, forward: 2000 };
@@ -20,14 +23,22 @@ export class FrameReader {
   broken = false;
   /** What the player holds back on purpose. */
   reserveMs = 0;
+  /** Whether the last segment was of a ladder's rung without video. */
+  audioOnly = false;
+  #audience;
   #demuxer;
   #lastDts = NaN;
   #heardAtDts = NaN;
   #pictureBornAt = NaN; // Of the segment that brought the last picture.
   #soundShiftMs = 0;
+  #picturesPaused = false; // Since that rung began, no picture has come.
 
-  /** @param {(format: string) => boolean} canPlay Audio in other formats is left out. */
-  constructor(canPlay) {
+  /**
+   * @param {(format: string) => boolean} canPlay Audio in other formats is left out.
+   * @param {Audience} audience
+   */
+  constructor(canPlay, audience = {}) {
+    this.#audience = audience;
     this.#demuxer = new Demuxer(canPlay);
   }
 
@@ -40,13 +51,17 @@ export class FrameReader {
     return this.#lastDts - this.#heardAtDts > LONGEST_BATCH_MS;
   }
 
-  /** @param {Uint8Array & {repeated: boolean, bornAt: number}} segment As from gate.js. */
+  /** @param {Uint8Array & {repeated: boolean, bornAt: number, audioOnly?: boolean}} segment As from gate.js. */
   read(segment) {
     const { repeated, bornAt } = segment;
+    this.#demuxer.language = this.#audience.language ?? "";
+    const last = segment.audioOnly && !this.audioOnly ? this.end() : [];
+    this.audioOnly = Boolean(segment.audioOnly);
+    if (this.audioOnly) [this.#picturesPaused, this.#lastDts, this.#pictureBornAt] = [true, NaN, NaN];
     const frames = [...this.#demuxer.push(segment, { repeated, bornAt })];
     if (Number.isNaN(this.#pictureBornAt) || frames.some(({ kind }) => kind === "picture")) this.#pictureBornAt = bornAt;
     else if (bornAt - this.#pictureBornAt > PICTURE_SPAN_MS) frames.push(...this.#demuxer.flush());
-    return frames.filter((frame) => this.#place(frame, repeated ? 0 : uptime() - bornAt));
+    return [...last, ...frames.filter((frame) => this.#place(frame, repeated ? 0 : uptime() - bornAt))];
   }
 
   /** The last picture of a stream that has ended. */
@@ -62,14 +77,15 @@ export class FrameReader {
     if (step <= 0) frame.dts = this.#lastDts + 1;
     frame.pts = Math.max(frame.pts, frame.dts);
     if (Number.isNaN(step)) this.#heardAtDts = frame.dts;
-    this.#lastDts = frame.dts;
+    [this.#lastDts, this.#picturesPaused] = [frame.dts, false];
+    this.#audience.onPicture?.(frame);
     return !this.broken;
   }
 
   /** @type {(sound: Frame, ageMs: number) => boolean} Audio that is too far from the pictures is played as it comes. */
   #placeSound(sound, ageMs) {
     const skew = sound.pts - this.#lastDts;
-    if (Number.isNaN(skew)) return false;
+    if (Number.isNaN(skew) && !this.#picturesPaused) return false;
     const most = Math.max(SKEW_MS.least, Math.min(OLDEST_MS - SKEW_MS.margin - ageMs - this.reserveMs, SKEW_MS.most));
     if (Math.abs(skew) < SKEW_MS.least / 2) this.#soundShiftMs = 0;
     else if (Math.abs(skew + this.#soundShiftMs) > most) this.#soundShiftMs = -skew;

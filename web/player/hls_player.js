@@ -1,4 +1,4 @@
-// The last resort, for a browser that cannot run the viewer or reach any WebSocket: a relay's plain HLS, in the
+// The last resort, for a browser that cannot run the viewer or get the verified HTTP stream: a relay's plain HLS, in the
 // browser's own player. It is seconds behind, and nothing here checks the organizer's signature.
 
 import { VideoPlayer } from "./video_player.js";

@@ -13,7 +13,8 @@ const TARGET_BUFFER_S = 0.25;
 const HURRY_ABOVE_S = 0.4; // Play a little faster until the buffer is back at its target,
 const JUMP_ABOVE_S = 0.6; // or jump, if that would take long.
 const HURRY_RATE = 1.15;
-const DAWDLE_RATE = 0.95; // While the fan's reserve is built up.
+const DAWDLE_BELOW_S = 0.15;
+const DAWDLE_RATE = 0.88; // The viewer slows down by up to a tenth.
 const STUCK_MS = 1500;
 const HELD_BACK_S = 0.1; // mpegts.js keeps the newest frames until the next ones come.
 const FRAME_S = 0.02;
@@ -30,19 +31,24 @@ class Run {
   #formats = null; // Of the tracks that mpegts.js has been told of.
   #leastMs = Infinity; // The earliest timestamp, which mpegts.js makes the timeline's zero.
   #spentMs = -Infinity; // The last of what is repeated or too old.
-  frames = new FrameReader(playsAudio);
+  frames;
   expectsAudio;
   over = false;
   soughtS = 0; // Where the last seek went.
   bornAt = Infinity; // Of the newest segment.
   delayMs = 0; // Its age when it came.
 
-  constructor(expectsAudio) {
+  constructor(expectsAudio, audience) {
+    this.frames = new FrameReader(playsAudio, audience);
     this.expectsAudio = expectsAudio;
   }
 
   get showFromS() {
     return Math.max(0, (this.#spentMs - this.#leastMs) / 1000 + FRAME_S);
+  }
+
+  ptsAt(seconds) {
+    return Number.isFinite(this.#leastMs) ? this.#leastMs + 1000 * seconds : NaN;
   }
 
   // Returns what mpegts.js gets for the segment.
@@ -101,21 +107,27 @@ export class MsePlayer extends VideoPlayer {
   static available = playsVideo;
 
   #openStream;
+  #audience;
   #source = null;
   #run = null;
   #position = 0;
   #movedAt = 0;
   #levels = []; // Of the buffer, lately.
 
-  constructor(open) {
+  constructor(open, audience) {
     super();
+    this.#audience = audience;
     this.#openStream = open;
     loadMpegts();
     for (const type of ["loadeddata", "seeked"]) this.element.addEventListener(type, () => this.#begin());
   }
 
-  get lacksAudioCodec() {
-    return Boolean(this.#run?.frames.program?.lacksAudioCodec);
+  get frames() {
+    return this.#run?.frames;
+  }
+
+  get shownPts() {
+    return this.#run?.ptsAt(this.element.currentTime);
   }
 
   stop() {
@@ -200,8 +212,8 @@ export class MsePlayer extends VideoPlayer {
     const spareS = (this.#leastBufferS() - this.reserveS) / this.#scale;
     if (spareS > JUMP_ABOVE_S) this.#jump((spareS - TARGET_BUFFER_S) * this.#scale);
     else if (spareS > HURRY_ABOVE_S) video.playbackRate = HURRY_RATE;
-    else if (spareS < 0) video.playbackRate = DAWDLE_RATE;
-    else if (spareS < TARGET_BUFFER_S) video.playbackRate = 1;
+    else if (spareS < DAWDLE_BELOW_S) video.playbackRate = DAWDLE_RATE;
+    else if (spareS < TARGET_BUFFER_S === video.playbackRate > 1) video.playbackRate = 1;
   }
 
   #leastBufferS() {
@@ -218,7 +230,7 @@ export class MsePlayer extends VideoPlayer {
   // The stream ends at every break, so a decoder never meets one. Each is opened afresh.
   #open() {
     mpegts.LoggingControl.enableAll = false;
-    const run = new Run(this.#run?.expectsAudio ?? true);
+    const run = new Run(this.#run?.expectsAudio ?? true, this.#audience);
     this.stop();
     this.#source?.destroy();
     this.element.style.visibility = "hidden";

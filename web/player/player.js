@@ -1,10 +1,13 @@
 // Shows a viewer's stream: through WebCodecs where browser and stream allow it, and through mpegts.js otherwise.
 
+import { Captions } from "./captions.js";
 import { CodecPlayer } from "./codec_player.js";
 import { Controls } from "./controls.js";
 import { Gate } from "./gate.js";
+import { captionOffers, languageOffers, qualityOffers } from "./menu.js";
 import { MsePlayer } from "./mse_player.js";
 import { ScreenWakeLock } from "./wake_lock.js";
+import { maxHeightFor, ScreenNeeds } from "./wish.js";
 
 // "Fewer glitches": the viewer can stall for this long before the picture does,
 const STEADY_RESERVE_MS = 1500;
@@ -17,6 +20,10 @@ export class LivePlayer {
   controls;
   #gate = new Gate();
   #wakeLock = new ScreenWakeLock();
+  #captions = new Captions();
+  #needs = new ScreenNeeds();
+  #audience = { language: "", onPicture: (picture) => this.#captions.add(picture) };
+  #screen;
   #open;
   #player;
   #reserveMs = STEADY_RESERVE_MS;
@@ -28,7 +35,27 @@ export class LivePlayer {
     this.#open = async () => this.#gate.admit(await open());
     this.controls = new Controls(screen, () => this.#obey(), options);
     this.use();
-    screen.prepend(this.#player.element);
+    this.#screen = screen;
+    screen.prepend(this.#player.element, this.#captions.element);
+  }
+
+  // What it asks of a ladder: a Wish, as in stream/rung_choice.js. Read it several times a second.
+  get wish() {
+    const { quality } = this.controls;
+    this.#needs.note(performance.now(), maxHeightFor(this.#screen, this.showing ? this.size : undefined), !document.hidden);
+    const name = quality === "auto" || !this.#plays(quality) ? "" : quality;
+    return { name, maxHeight: this.#needs.maxHeight, hidden: this.#needs.hidden && this.#plays("audio") };
+  }
+
+  // Whether it plays a ladder's rung without video.
+  get audioOnly() {
+    return Boolean(this.#player.frames?.audioOnly);
+  }
+
+  // `playing` is the name of one of the ladder's `rungs`.
+  offerRungs(rungs, playing) {
+    const { quality } = this.controls;
+    this.controls.offer("quality", qualityOffers(rungs.filter(({ name }) => this.#plays(name)), quality === playing ? "" : playing), quality);
   }
 
   // It keeps trying all the same.
@@ -52,11 +79,11 @@ export class LivePlayer {
 
   // Call several times a second while video is arriving.
   steer() {
-    if (this.#player.failed) this.use(new MsePlayer(this.#open));
+    if (this.#player.failed) this.use(new MsePlayer(this.#open, this.#audience));
     if (this.#hasPlayer && !this.controls.paused) this.#player.steer();
-    if (this.showing || this.controls.paused || document.hidden) this.#gate.unseenMs = 0;
+    if (this.showing || this.controls.paused || this.audioOnly || document.hidden) this.#gate.unseenMs = 0;
     this.controls.soundBlocked = this.#player.soundBlocked;
-    this.controls.lacksAudioCodec = Boolean(this.#player.lacksAudioCodec);
+    this.#showTracks();
     if (this.showing) this.#wakeLock.renew();
     this.#fitReserve();
   }
@@ -67,7 +94,7 @@ export class LivePlayer {
   }
 
   // Goes on with another kind of player, by default the best for the viewer's stream.
-  use(player = CodecPlayer.available() ? new CodecPlayer(this.#open) : new MsePlayer(this.#open)) {
+  use(player = CodecPlayer.available() ? new CodecPlayer(this.#open, this.#audience) : new MsePlayer(this.#open, this.#audience)) {
     this.#player?.close();
     this.#player?.element.replaceWith(player.element);
     this.#player = player;
@@ -77,6 +104,20 @@ export class LivePlayer {
 
   get #hasPlayer() {
     return !(this.#player instanceof MsePlayer) || MsePlayer.available();
+  }
+
+  // Media Source stops where one of its tracks has no data.
+  #plays(rung) {
+    return rung !== "audio" || Boolean(this.#player.playsAudioOnly);
+  }
+
+  #showTracks() {
+    const { controls } = this;
+    const program = this.#player.frames?.program;
+    controls.lacksAudioCodec = Boolean(program?.lacksAudioCodec);
+    if (program) controls.offer("language", languageOffers(program.languages), program.language);
+    this.#captions.advance(this.#player.shownPts, this.audioOnly ? "off" : controls.captions);
+    controls.offer("captions", captionOffers(this.#captions.channels), controls.captions);
   }
 
   // In steps, since each change moves the picture.
@@ -94,6 +135,7 @@ export class LivePlayer {
   // Browsers allow sound only once the person has clicked something, so this sets the volume on every change.
   #obey() {
     const { paused, muted, volume } = this.controls;
+    this.#audience.language = this.controls.language;
     if (paused) this.#player.stop();
     this.#player.setVolume(muted ? 0 : volume);
     this.#setReserve();

@@ -7,7 +7,7 @@ const LABEL_BYTES = 24;
 export class SegmentReader {
   #rest = new Uint8Array();
 
-  // Yields each segment's bytes, which also have its `id`, `keyframe`, `sentMs` on the sender's clock, and its `ageMs` then.
+  // Yields each segment's bytes, which also have its `id`, `keyframe`, `rung`, `audioOnly`, `sentMs` on the sender's clock, and its `ageMs` then.
   *push(chunk) {
     this.#rest = this.#rest.length ? join([this.#rest, chunk]) : chunk;
     while (this.#rest.length >= LABEL_BYTES) {
@@ -16,8 +16,8 @@ export class SegmentReader {
       if (this.#rest.length < end) return;
       const segment = this.#rest.subarray(LABEL_BYTES, end);
       this.#rest = this.#rest.subarray(end);
-      const number = label.getBigInt64(0, true);
-      yield Object.assign(segment, { id: BigInt.asUintN(63, number), keyframe: number < 0, sentMs: Number(label.getBigInt64(8, true)), ageMs: label.getUint32(16, true) });
+      const marks = { rung: label.getUint8(6), keyframe: Boolean(label.getUint8(7) & 0x80), audioOnly: Boolean(label.getUint8(7) & 0x40) };
+      yield Object.assign(segment, marks, { id: BigInt.asUintN(48, label.getBigInt64(0, true)), sentMs: Number(label.getBigInt64(8, true)), ageMs: label.getUint32(16, true) });
     }
   }
 }

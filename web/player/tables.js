@@ -8,6 +8,7 @@ import { join, u16 } from "./bytes.js";
  * @property {number} type The PMT's stream type.
  * @property {Uint8Array} descriptors
  * @property {string} format A value of FORMATS, "opus", or "" for a track that no browser plays.
+ * @property {string} language Of ISO 639-2, or "und".
  */
 
 /** @type {Record<number, string>} */
@@ -16,7 +17,7 @@ const FORMATS = { 0x1b: "h264", 0x24: "hevc", 0x0f: "aac", 0x11: "latm", 0x03: "
 const REGISTERED = { Opus: "opus", "AC-3": "ac-3", EAC3: "ec-3" };
 /** @type {Record<number, string>} or by the tag of a DVB descriptor. */
 const DVB_TAGS = { 0x6a: "ac-3", 0x7a: "ec-3" };
-const [PAT, PMT, REGISTRATION, STUFFING] = [0, 2, 5, 0xff];
+const [PAT, PMT, REGISTRATION, LANGUAGE, STUFFING] = [0, 2, 5, 10, 0xff];
 
 /** @param {Track} track */
 export const isVideo = ({ format }) => format === "h264" || format === "hevc";
@@ -40,12 +41,20 @@ function formatOf(type, descriptors) {
   return format ?? "";
 }
 
+/** @param {Uint8Array} descriptors */
+function languageOf(descriptors) {
+  let at = 0;
+  while (at < descriptors.length && descriptors[at] !== LANGUAGE) at += 2 + descriptors[at + 1];
+  const code = String.fromCharCode(...descriptors.subarray(at + 2, at + 5)).toLowerCase();
+  return /^[a-z]{3}$/.test(code) ? code : "und";
+}
+
 /** @param {Uint8Array} pmt */
 function tracksIn(pmt) {
   const tracks = [];
   for (let at = 12 + (u16(pmt, 10) & 0xfff); at + 9 <= pmt.length; at += 5 + (u16(pmt, at + 3) & 0xfff)) {
     const descriptors = pmt.subarray(at + 5, at + 5 + (u16(pmt, at + 3) & 0xfff));
-    tracks.push({ pid: u16(pmt, at + 1) & 0x1fff, type: pmt[at], descriptors, format: formatOf(pmt[at], descriptors) });
+    tracks.push({ pid: u16(pmt, at + 1) & 0x1fff, type: pmt[at], descriptors, format: formatOf(pmt[at], descriptors), language: languageOf(descriptors) });
   }
   return tracks;
 }

@@ -30,6 +30,7 @@ export class PictureTrack {
   #decodeMs = 5;
   #spentPts = -Infinity; // The latest of a repeated picture. Pictures come out of order.
   shownAt = -Infinity;
+  shownPts = NaN;
   heldMs = 0; // From a picture's arrival to the screen.
 
   constructor(clock, canvas, error) {
@@ -94,12 +95,12 @@ export class PictureTrack {
     this.advance(now);
   }
 
-  #draw(now, { frame, arrived }) {
+  #draw(now, { frame, arrived, pts }) {
     const [width, height] = [frame.displayWidth, frame.displayHeight];
     if (this.#canvas.width !== width || this.#canvas.height !== height) Object.assign(this.#canvas, { width, height });
     this.#canvas.getContext("2d", { alpha: false }).drawImage(frame, 0, 0, width, height);
     this.heldMs = smooth(this.heldMs, now + CANVAS_TO_SCREEN_MS - arrived);
-    this.shownAt = now;
+    [this.shownAt, this.shownPts] = [now, pts];
   }
 }
 

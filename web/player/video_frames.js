@@ -12,6 +12,7 @@ import { hex, join } from "./bytes.js";
  * @property {string | null} codec WebCodecs' name for it. Only keyframes of H.264 have one.
  * @property {string} sequence A keyframe's sequence parameter sets. When they change, so may the size or the level.
  * @property {Uint8Array} data In Annex B. A keyframe has the newest parameter sets.
+ * @property {Uint8Array[]} sei Its SEI NAL units, which may hold captions.
  * @typedef {PictureFields & import("./elementary.js").Label} Picture
  * @typedef {"slice" | "keySlice" | "delimiter" | "vps" | "sps" | "pps" | "sei" | "other"} Role
  */
@@ -128,7 +129,8 @@ export class VideoFramer {
     if (lacksSets) parts.splice(units[0].role === "delimiter" ? 1 : 0, 0, ...SETS.flatMap((role) => this.#setsOf(role)));
     const sequences = key ? this.#setsOf("sps") : [];
     const codec = sequences.length && !this.#hevc ? `avc1.${hex(sequences[sequences.length - 1].subarray(5, 8))}` : null;
-    return { key, codec, sequence: hex(join(sequences)), data: join(parts) };
+    const sei = units.filter(({ role }) => role === "sei").map(({ nal }) => nal.slice());
+    return { key, codec, sei, sequence: hex(join(sequences)), data: join(parts) };
   }
 
   /** @type {(role: Role, nal: Uint8Array) => string} Of HEVC's VPS and SPS, whose ids lie deep, only the newest is kept. */

@@ -2,20 +2,26 @@
 
 import { isOverdue } from "../player/gate.js";
 import { uptime } from "../time.js";
-import { clockMs, FRAME, FrameSplitter, verifiedSegment } from "./format.js";
+import { Downlink } from "./downlink.js";
+import { clockMs, FRAME, FrameSplitter, ladderIn, verifiedSegments } from "./format.js";
 
 /**
- * @typedef {{id: number, bornAt: number, keyframe: boolean, media: Uint8Array}} Segment `bornAt` is by uptime().
+ * @typedef {{id: number, bornAt: number, keyframe: boolean, rung: number, media: Uint8Array, isEnd?: boolean, audioOnly?: boolean}} Segment
+ *   `bornAt` is by uptime(). Without a ladder, `rung` is 0.
+ * @typedef {ReturnType<typeof ladderIn>} Ladder
  * @typedef {{reason?: string, retry_ms?: number, edges?: unknown}} Refusal
  * @typedef {{trackers?: unknown, edges?: unknown, delay_ms?: number}} Route
  * @typedef {object} Listener
  * @property {(connection: Connection) => void} onHeard
  * @property {(route: Route) => void} onRoute
+ * @property {(ladder: Ladder) => void} onLadder
+ * @property {(rung: number, kbps: number) => void} onBandwidth That rung has filled the downlink.
  * @property {(leave: Refusal) => void} onLeave
  * @property {(segment: Segment) => void} onSegment
  */
 
 const MOST_REFUSAL_BYTES = 8192;
+const CHANGE_RETRY_MS = 2000;
 
 /** @param {Uint8Array} bytes */
 const objectIn = (bytes) => Object(JSON.parse(new TextDecoder().decode(bytes)));
@@ -31,12 +37,19 @@ export class Connection {
   openedAt = uptime();
   heardAt = -Infinity;
   videoAt = -Infinity;
+  /** Of the last segment. */
+  rung = 0;
+  /** From uptime() to the event's time. */
+  clockOffset = -Infinity;
   /** @type {Refusal | undefined} Why the edge is about to close the stream, once it has said so. */
   leaving;
   /** @type {Promise<Refusal>} Why it has ended: the edge's reason, "absent" for a site without a stream, "forged" or "lost". */
   ended;
   #abort = new AbortController();
-  #clockOffset = -Infinity; // From uptime() to the event's time.
+  #downlink = new Downlink();
+  #url;
+  #id = ""; // The server's name for a ladder's stream.
+  #askedRung = 0;
   #verifier;
   #listener;
 
@@ -46,6 +59,7 @@ export class Connection {
    * @param {Listener} listener
    */
   constructor(url, verifier, listener) {
+    this.#url = url;
     this.#verifier = verifier;
     this.#listener = listener;
     verifier.catch(() => this.close());
@@ -56,6 +70,15 @@ export class Connection {
     this.#abort.abort();
   }
 
+  /** @type {(rung: number, name: string) => Promise<void>} The server goes over to that rung at the next switch point. */
+  async changeRung(rung, name) {
+    if (rung === (this.#askedRung || this.rung)) return;
+    this.#askedRung = rung;
+    const url = `${this.#url.split("?")[0]}?${new URLSearchParams({ change: this.#id, rung: name })}`;
+    const answer = await fetch(url, { cache: "no-store", signal: this.#abort.signal }).catch(() => null);
+    if (!answer?.ok) setTimeout(() => (this.#askedRung = 0), CHANGE_RETRY_MS);
+  }
+
   /** @type {(url: string) => Promise<Refusal>} */
   async #read(url) {
     const answer = await fetch(url, { cache: "no-store", priority: "high", signal: this.#abort.signal });
@@ -63,12 +86,14 @@ export class Connection {
     const [body, splitter] = [answer.body.getReader(), new FrameSplitter()];
     if (!answer.ok) return refusalIn(body);
     for (let chunk; (chunk = (await body.read()).value); ) {
-      for (const { type, payload } of splitter.push(chunk)) {
-        if (type !== FRAME.segment) this.#take(type, payload);
-        else if (!(await this.#takeSegment(payload))) return { reason: "forged" };
+      const kbps = this.#downlink.noteBytes(uptime(), chunk.length);
+      for (const frame of splitter.push(chunk)) {
+        if (frame.type !== FRAME.segment && frame.type !== FRAME.piece) this.#take(frame.type, frame.payload);
+        else if (!(await this.#takeSegments(frame))) return { reason: "forged" };
       }
       if (this.leaving?.reason === "ticket") break;
-      if (this.#clockOffset > -Infinity) this.#hear();
+      if (this.heardAt > -Infinity) this.#hear();
+      if (kbps !== null) this.#listener.onBandwidth(this.rung, kbps);
     }
     return this.leaving ?? { reason: "lost" };
   }
@@ -82,26 +107,32 @@ export class Connection {
   /** @type {(type: number, payload: Uint8Array) => void} */
   #take(type, payload) {
     if (type === FRAME.clock) {
-      this.#clockOffset = Math.max(this.#clockOffset, clockMs(payload) - uptime());
+      this.clockOffset = Math.max(this.clockOffset, clockMs(payload) - uptime());
+      this.#downlink.noteClock(uptime(), clockMs(payload) - this.clockOffset);
       this.#hear();
     } else if (type === FRAME.route) {
       this.#listener.onRoute(objectIn(payload));
+    } else if (type === FRAME.ladder) {
+      const ladder = ladderIn(objectIn(payload));
+      this.#id = ladder.stream;
+      this.#listener.onLadder(ladder);
     } else if (type === FRAME.leave) {
       this.leaving = objectIn(payload);
       this.#listener.onLeave(Object(this.leaving));
     }
   }
 
-  /** @param {Uint8Array<ArrayBuffer>} whole */
-  async #takeSegment(whole) {
-    const segment = await verifiedSegment(whole, await this.#verifier);
-    this.#abort.signal.throwIfAborted();
-    if (!segment) return false;
-    this.#clockOffset = Math.max(this.#clockOffset, segment.bornMs - uptime()); // Nothing comes before its birth.
-    const bornAt = segment.bornMs - this.#clockOffset;
-    if (isOverdue(bornAt)) return true;
-    this.videoAt = uptime();
-    this.#listener.onSegment({ ...segment, bornAt });
-    return true;
+  /** @param {Parameters<typeof verifiedSegments>[0]} frame */
+  async #takeSegments(frame) {
+    const segments = await verifiedSegments(frame, await this.#verifier);
+    for (const segment of segments ?? []) {
+      this.#abort.signal.throwIfAborted();
+      this.clockOffset = Math.max(this.clockOffset, segment.bornMs - uptime()); // Nothing comes before its birth.
+      const bornAt = segment.bornMs - this.clockOffset;
+      if (isOverdue(bornAt)) continue;
+      [this.videoAt, this.rung] = [uptime(), segment.rung];
+      this.#listener.onSegment({ ...segment, bornAt });
+    }
+    return segments !== null;
   }
 }

@@ -11,6 +11,8 @@ import { verifierFor } from "./verifier.js";
  * @typedef {object} Owner
  * @property {() => Record<string, string>} query The options of the next request.
  * @property {(segment: Segment) => void} onSegment
+ * @property {import("./connection.js").Listener["onLadder"]} onLadder
+ * @property {import("./connection.js").Listener["onBandwidth"]} onBandwidth
  * @property {() => void} onChange An edge has refused or failed.
  */
 
@@ -47,9 +49,9 @@ export class EdgeStream {
     this.#owner = owner;
   }
 
-  /** Whether an edge is being heard, with or without video. */
-  get connected() {
-    return this.#connections.some(({ heardAt }) => heardAt > -Infinity);
+  /** The connection to the edge that is being heard, with or without video. */
+  get connection() {
+    return this.#connections.find(({ heardAt }) => heardAt > -Infinity);
   }
 
   /** Once every edge has refused or failed, their last reasons. Until then, and while one is heard, null. */
@@ -65,9 +67,22 @@ export class EdgeStream {
     }
   }
 
-  open() {
-    this.#timer ??= setInterval(() => this.#tend(), TICK_MS);
-    this.#tend();
+  /** @param {number} atOnce How many edges are asked at first. */
+  open(atOnce = 1) {
+    if (this.#timer) return this.#tend();
+    this.#timer = setInterval(() => this.#tend(), TICK_MS);
+    for (const next of this.#askable.slice(0, atOnce)) this.#connect(...next);
+  }
+
+  /** Drops what is on its way, and asks the same edge again. */
+  reconnect() {
+    const old = this.connection;
+    for (const [site, edge] of this.#edges) {
+      if (!old || edge.connection !== old) continue;
+      old.close();
+      this.#connect(site, edge);
+      edge.connection.clockOffset = old.clockOffset; // The first new clock frames wait in the old stream's queue.
+    }
   }
 
   close() {
@@ -80,6 +95,10 @@ export class EdgeStream {
     return [...this.#edges.values()].flatMap(({ connection }) => connection ?? []);
   }
 
+  get #askable() {
+    return [...this.#edges].filter(([, { connection, retryAt }]) => !connection && uptime() >= retryAt);
+  }
+
   /** @param {Connection} connection */
   #isUseful({ leaving, openedAt, videoAt }) {
     return !leaving && uptime() - Math.max(openedAt, videoAt) < this.#noVideoMs;
@@ -89,7 +108,7 @@ export class EdgeStream {
     const now = uptime();
     for (const each of this.#connections) if (now - Math.max(each.openedAt, each.heardAt) > DEAD_MS) each.close();
     const hasHope = this.#connections.some((each) => this.#isUseful(each) && (now - each.heardAt < SUSPECT_MS || now - each.openedAt < NEXT_EDGE_MS));
-    const next = [...this.#edges].find(([, { connection, retryAt }]) => !connection && now >= retryAt);
+    const [next] = this.#askable;
     if (this.#timer && !hasHope && next) this.#connect(...next);
   }
 
@@ -121,6 +140,8 @@ export class EdgeStream {
         [this.trackers, this.delayMs] = [matching(trackers, /^[\da-f.:[\]]+:\d+$/i).slice(0, 16), Number(delay_ms) || 0];
         this.add(edges);
       },
+      onLadder: this.#owner.onLadder,
+      onBandwidth: this.#owner.onBandwidth,
       onLeave: ({ edges }) => this.add(edges),
       onSegment: (segment) => {
         [edge.failures, this.#noVideoMs] = [0, NO_VIDEO_MS.least];

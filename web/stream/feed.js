@@ -29,6 +29,7 @@ export class Feed {
 
   /** @param {Segment} segment */
   play(segment) {
+    if (segment.media.length === 0 && !segment.keyframe) return; // In a ladder, it was another rung's picture.
     if (segment.keyframe || this.#sinceKeyframe.length === MOST_REMEMBERED) this.#sinceKeyframe = [];
     if (segment.keyframe || this.#sinceKeyframe.length > 0) this.#sinceKeyframe.push(segment);
     if (segment.keyframe || this.#player?.hasBegun) this.#send(segment);
@@ -46,10 +47,10 @@ export class Feed {
   }
 
   /** @param {Segment} segment */
-  #send({ id, bornAt, media }) {
+  #send({ id, bornAt, media, audioOnly }) {
     if (!this.#player) return;
     const now = uptime();
     this.#player.hasBegun = true;
-    this.#player.controller.enqueue(Object.assign(media.subarray(), { id, sentMs: now, ageMs: now - bornAt }));
+    this.#player.controller.enqueue(Object.assign(media.subarray(), { id, audioOnly, sentMs: now, ageMs: now - bornAt }));
   }
 }

@@ -4,10 +4,12 @@
 // An edge's segments come as soon as they exist, and wait here until they are `delayMs` old. The mesh's come when its
 // viewer plays them, at a delay of its own. So `delayMs` glides to that one. Once they have met, it only *follows*:
 // it passes each of the viewer's segments on at once, and all decisions about delay and skips are the viewer's again.
+//
+// In a ladder the two may bring different rungs. Both wait here, and the rung changes only at a keyframe.
 
 import { uptime } from "../time.js";
 import { Feed } from "./feed.js";
-import { ShownKeyframes } from "./repeats.js";
+import { SkipFinder } from "./skips.js";
 
 /**
  * @typedef {import("./connection.js").Segment} Segment
@@ -26,7 +28,11 @@ const OLDEST_MS = 5300;
 const GAP_WAIT_MS = 1000; // For an edge to bring what lies before the mesh's first segment.
 const SAME_MOMENT_MS = 15;
 const LONGEST_SILENCE_MS = 1100; // A segment holds at most 1 s.
-const MOST_QUEUED = 1024;
+const MOST_QUEUED = 4096;
+const OTHER_RUNG_LEAD_MS = 60; // By which the mesh's keyframe is to come before the edge's is due.
+const MESH_PAUSE_MS = 200; // After which the mesh's rung is left for the edge's.
+// After a downlink has narrowed, a switch point must still be unplayed by the time that a lower rung can have come.
+const LADDER_DELAY_MS = 2700;
 
 /** @type {(value: number, least: number, most: number) => number} */
 const clamp = (value, least, most) => Math.max(least, Math.min(value, most));
@@ -40,8 +46,8 @@ export class Splicer {
   /** The signed end has been reached. */
   ended = false;
   #onChange;
-  #shown = new ShownKeyframes();
-  /** @type {Queued[]} By number. */
+  #skips = new SkipFinder();
+  /** @type {Queued[]} By number, and the mesh's first. */
   #queue = [];
   /** @type {Queued | undefined} */
   #last;
@@ -50,7 +56,7 @@ export class Splicer {
   /** @type {Map<number, number>} By number, of what edges have brought lately. */
   #edgeBirths = new Map();
   #edge = { id: -1, cameAt: -Infinity };
-  #mesh = { delayMs: 0, cameAt: -Infinity, beganAt: -Infinity, clockSkewMs: 0 };
+  #mesh = { rung: 0, delayMs: 0, cameAt: -Infinity, beganAt: -Infinity, clockSkewMs: 0 };
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #timer;
 
@@ -67,15 +73,27 @@ export class Splicer {
     return this.#queue.length > 0;
   }
 
-  /** Whether the mesh's segments come in time to be played. */
-  get meshSuffices() {
-    return this.#meshFlows && this.#mesh.delayMs <= this.delayMs + SAME_MOMENT_MS;
+  /** The rung that is being played. */
+  get rung() {
+    return this.#last?.rung ?? 0;
   }
 
-  /** The first segment that is missing, if it could still be played. */
+  /** Whether the mesh's segments come in time to be played. */
+  get meshSuffices() {
+    return this.#meshFlows && this.#mesh.rung === this.rung && this.#mesh.delayMs <= this.delayMs + SAME_MOMENT_MS;
+  }
+
+  /** The first segment that is missing, if it could still be played, and the rung of the one before it. */
   get wanted() {
-    const newest = this.#queue.reduce((before, next) => (before && next.id === before.id + 1 ? next : before), this.#last);
-    return newest && uptime() - newest.bornAt < OLDEST_MS ? newest.id + 1 : null;
+    const newest = this.#queue.reduce((before, next) => (before && next.id === before.id + 1 && (next.keyframe || next.rung === before.rung) ? next : before), this.#last);
+    return newest && uptime() - newest.bornAt < OLDEST_MS ? { id: newest.id + 1, rung: newest.rung } : null;
+  }
+
+  /** Makes room for another rung: forgets what an edge has brought from its newest unplayed keyframe on. Returns that one's number. */
+  cut() {
+    const id = this.#queue.filter(({ keyframe, mesh }) => keyframe && !mesh).at(-1)?.id;
+    if (id !== undefined) this.#queue = this.#queue.filter((each) => each.id < id || each.mesh);
+    return id;
   }
 
   /** @param {Segment} segment */
@@ -83,7 +101,7 @@ export class Splicer {
     this.#edge = { id: segment.id, cameAt: uptime() };
     this.#edgeBirths.set(segment.id, segment.bornAt);
     for (const id of this.#edgeBirths.keys()) if (this.#edgeBirths.size <= MOST_QUEUED || !this.#edgeBirths.delete(id)) break;
-    if (!this.#queue.some(({ id }) => id === segment.id)) this.#add({ ...segment, pacedFrom: segment.bornAt, cameAt: uptime() });
+    this.#add({ ...segment, pacedFrom: segment.bornAt, cameAt: uptime() });
   }
 
   /** @type {(segment: Segment, follows?: number) => void} `follows` is the number before it, unless the viewer had a break. */
@@ -91,7 +109,7 @@ export class Splicer {
     const [cameAt, edgeBirth] = [uptime(), this.#edgeBirths.get(segment.id)];
     const clockSkewMs = edgeBirth === undefined ? this.#mesh.clockSkewMs : segment.bornAt - edgeBirth;
     const pacedFrom = segment.bornAt - clockSkewMs;
-    this.#mesh = { delayMs: cameAt - pacedFrom, cameAt, beganAt: follows === undefined ? cameAt : this.#mesh.beganAt, clockSkewMs };
+    this.#mesh = { rung: segment.rung, delayMs: cameAt - pacedFrom, cameAt, beganAt: follows === undefined ? cameAt : this.#mesh.beganAt, clockSkewMs };
     this.#add({ ...segment, pacedFrom, cameAt, mesh: { follows } });
   }
 
@@ -106,14 +124,20 @@ export class Splicer {
   }
 
   get #targetMs() {
-    return Math.min(this.#meshFlows ? this.#mesh.delayMs : this.fixedDelayMs || STREAM_DELAY_MS, MOST_DELAY_MS);
+    const meshMs = this.#mesh.delayMs + (this.#mesh.rung === this.rung ? 0 : OTHER_RUNG_LEAD_MS);
+    const streamMs = this.fixedDelayMs || (this.rung ? LADDER_DELAY_MS : STREAM_DELAY_MS);
+    return Math.min(this.#meshFlows ? meshMs : streamMs, MOST_DELAY_MS);
   }
 
   /** @param {Queued} segment */
   #add(segment) {
     if (this.#last && segment.bornAt - this.#last.bornAt > OLDEST_MS) this.#last = undefined; // A later event may have lower numbers.
     if (segment.id <= (this.#last?.id ?? -1) || this.#queue.length === MOST_QUEUED) return;
-    this.#queue = [...this.#queue.filter(({ id }) => id !== segment.id), segment].sort((a, b) => a.id - b.id);
+    let at = this.#queue.length;
+    while (at > 0 && this.#queue[at - 1].id >= segment.id) --at;
+    const twins = this.#queue.slice(at, at + 2).filter(({ id }) => id === segment.id);
+    const [mesh, edge] = [true, false].map((isMesh) => [...twins, segment].find((each) => Boolean(each.mesh) === isMesh));
+    this.#queue.splice(at, twins.length, ...[mesh ?? [], edge && edge.rung !== mesh?.rung ? edge : []].flat());
     this.#advance();
   }
 
@@ -121,23 +145,25 @@ export class Splicer {
     clearTimeout(this.#timer);
     while (this.#queue.length > 0) {
       const [next, now] = [this.#queue[0], uptime()];
-      const waitMs = this.#dueAt(now, next) - now;
+      const fits = !this.#last || (next.id > this.#last.id && (next.keyframe || next.isEnd || next.rung === this.rung));
+      const waitMs = fits ? this.#dueAt(now, next) - now : 0;
       if (waitMs >= 1) return void (this.#timer = setTimeout(() => this.#advance(), waitMs));
       this.#queue.shift();
-      if (next.mesh || this.#isPlayable(now, next)) this.#play(now, next);
+      if (fits && (next.mesh || this.#isPlayable(now, next))) this.#play(now, next);
+      else if (fits) this.#skips.noteDrop();
     }
   }
 
   /** @param {Queued} next */
-  #goesOn({ id, mesh }) {
-    return this.#last !== undefined && (id === this.#last.id + 1 || mesh?.follows === this.#last.id);
+  #goesOn(next) {
+    return this.#last !== undefined && (next.mesh?.follows === this.#last.id || this.#skips.goesOn(next));
   }
 
   /** @type {(now: number, next: Queued) => boolean} After a takeover, an edge may bring moments that have been shown. */
   #isPlayable(now, next) {
     if (now - next.bornAt > OLDEST_MS) return false;
-    if (next.media.length === 0) return this.#last !== undefined;
-    return this.#goesOn(next) || (next.keyframe && next.pacedFrom > (this.#last?.pacedFrom ?? -Infinity) && !this.#shown.has(next));
+    if (next.isEnd) return this.#last !== undefined;
+    return this.#goesOn(next) || (next.keyframe && next.pacedFrom > (this.#last?.pacedFrom ?? -Infinity) && !this.#skips.shown.has(next));
   }
 
   /** @type {(now: number, next: Queued) => number} */
@@ -149,19 +175,21 @@ export class Splicer {
       const newest = this.#queue[this.#queue.length - 1];
       if (now - newest.pacedFrom + HURRY_CUSHION_MS < this.#targetMs) this.delayMs = this.#targetMs;
     }
-    return next.pacedFrom + this.delayMs - (next.mesh ? SAME_MOMENT_MS : 0);
+    const dueAt = next.pacedFrom + this.delayMs - (next.mesh ? SAME_MOMENT_MS : 0);
+    return this.#last.mesh && !next.mesh && next.rung !== this.rung ? Math.max(dueAt, this.#mesh.cameAt + MESH_PAUSE_MS) : dueAt;
   }
 
   /** @type {(now: number, segment: Queued) => void} */
   #play(now, segment) {
     const [resumes, ageMs] = [!this.playing, now - segment.pacedFrom];
     const glideMs = STRETCH * clamp(segment.pacedFrom - (this.#last ?? segment).pacedFrom, 0, 1000);
-    this.ended = !segment.mesh && segment.media.length === 0; // A rung's version of a segment may be empty too.
-    if (this.ended || !this.#goesOn(segment)) this.feed.break();
+    const goesOn = this.#goesOn(segment);
+    this.#skips.note(segment);
+    this.ended = Boolean(segment.isEnd);
+    if (this.ended || !goesOn) this.feed.break();
     if (!this.ended) this.feed.play(segment);
-    if (segment.keyframe) this.#shown.note(segment);
     const hasMet = now - segment.cameAt < SAME_MOMENT_MS && now - this.#mesh.beganAt > HURRY_MS; // A viewer hurries at first.
-    this.following = Boolean(segment.mesh) && (this.following || hasMet || !this.#goesOn(segment));
+    this.following = Boolean(segment.mesh) && (this.following || hasMet || !goesOn);
     // A segment that came late has stopped the picture, and the delay has grown by as much.
     const delayMs = this.following || !this.#last ? ageMs : Math.max(this.delayMs, segment.cameAt - segment.pacedFrom);
     this.delayMs = Math.min(delayMs + clamp(this.#targetMs - delayMs, -glideMs, glideMs), MOST_DELAY_MS);

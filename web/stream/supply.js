@@ -1,18 +1,20 @@
-// Decides when the page takes video from an edge: until the mesh plays, and whenever it does not.
+// Decides when the page takes video from an edge: until the mesh plays, and whenever it does not. In a ladder, it also
+// has the edge send the rung that RungChoice wants.
 
 import { uptime } from "../time.js";
 import { EdgeStream } from "./edge_stream.js";
+import { AUDIO_RUNG, RungChoice } from "./rung_choice.js";
 import { Splicer } from "./splicer.js";
 
 /**
- * @typedef {{state: string, connected?: boolean, unheardMs?: number, neighbors?: number}} Status A viewer's, as peer.js has it.
- * @typedef {Uint8Array & {id: bigint, keyframe: boolean, ageMs: number, sentMs: number}} Labeled
+ * @typedef {{state: string, connected?: boolean, unheardMs?: number, neighbors?: number, rungs?: {name: string, height: number}[]}} Status A viewer's, as peer.js has it.
+ * @typedef {Uint8Array & {id: bigint, keyframe: boolean, rung?: number, audioOnly?: boolean, ageMs: number, sentMs: number}} Labeled
  * @typedef {EventTarget & {openVideo(): ReadableStream<Labeled>, status: Status}} Peer
  */
 
 const MESH_AFTER_MS = 1200; // At the latest, if no picture has come from an edge.
 const PROVEN_MS = 1000; // For which the mesh has played before the edge is let go.
-const CUT_OFF_MS = 600; // Neighbors speak several times a second, with or without video.
+const CUT_OFF_MS = 500; // Neighbors speak several times a second, with or without video.
 // A viewer that hears its neighbors is probably only waiting for the encoder, like everybody. They must not all ask at once.
 const PATIENCE_MS = { least: 1000, spread: 4000 };
 const NO_MESH_MS = 4000; // After which a mesh that has reached nobody is taken to be blocked.
@@ -23,6 +25,10 @@ const BAD_TICKET = "the ticket is not valid, has expired, or is in use by anothe
 export class Supply {
   #stream;
   #splicer;
+  #choice = new RungChoice();
+  #hurries = false; // The rung that is on its way is of no use, so the page does not wait for the edge's next switch point.
+  /** @type {number | undefined} The switch point at which it last broke a stream off. */
+  #cutAt;
   /** @type {Peer | null} */
   #peer = null;
   #turn = 0; // Of follow(). The page may come back to a viewer, and two readers would end each other's streams for ever.
@@ -38,20 +44,27 @@ export class Supply {
    * @param {{id: string, channel: number[], options: URLSearchParams}} link
    * @param {string[]} edges
    * @param {() => void} onChange Asks for a call of steer().
+   * @param {import("./rung_choice.js").Wish} wish
    */
-  constructor(link, edges, onChange) {
+  constructor(link, edges, onChange, wish = {}) {
+    this.#choice.wish = wish;
     const ticket = link.options.get("ticket");
     this.#hasTicket = Boolean(ticket);
     this.#splicer = new Splicer(onChange);
     this.#stream = new EdgeStream(link, {
       query: () => ({
         ...(ticket && { ticket }),
-        ...(this.#splicer.wanted !== null && { from: String(this.#splicer.wanted) }),
+        ...this.#position(),
         ...(this.#peer?.status.neighbors && !this.#isCutOff(this.#peer.status) && { tracked: "1" }),
       }),
       onSegment: (segment) => {
         this.#splicer.fixedDelayMs = this.#stream.delayMs;
-        this.#splicer.fromEdge(segment);
+        this.#splicer.fromEdge({ ...segment, audioOnly: this.#nameOf(segment.rung) === AUDIO_RUNG });
+      },
+      onLadder: ({ rungs, base }) => Object.assign(this.#choice, { rungs, base }),
+      onBandwidth: (rung, kbps) => {
+        if (this.#choice.noteBandwidth(uptime(), rung, kbps)) this.#hurries = true;
+        this.#steerRung();
       },
       onChange,
     });
@@ -71,12 +84,7 @@ export class Supply {
 
   /** Whether an edge has given this page a stream. */
   get isServed() {
-    return this.#stream.connected;
-  }
-
-  /** A tunnel gives no more than a stream does, and is no way around a refused ticket. */
-  get needsNoTunnel() {
-    return this.isServed || Boolean(this.#stream.refusals?.includes("ticket"));
+    return Boolean(this.#stream.connection);
   }
 
   /** Whether the page is on that stream because it can reach no other viewer. */
@@ -86,6 +94,17 @@ export class Supply {
 
   get trackers() {
     return this.#stream.trackers;
+  }
+
+  /** Empty without a ladder. */
+  get rungs() {
+    const own = this.#peer?.status.rungs;
+    return own?.length ? own : this.#splicer.rung ? this.#choice.rungs : [];
+  }
+
+  /** @param {import("./rung_choice.js").Wish} wish */
+  set wish(wish) {
+    this.#choice.wish = wish;
   }
 
   /** @param {unknown} edges */
@@ -113,16 +132,44 @@ export class Supply {
     if (mesh.state !== "live" || this.#isCutOff(mesh)) this.#meshDownAt = now;
     if (mesh.connected) this.#meshConnectedAt = now;
     if (this.isServed ? now - this.#meshDownAt > PROVEN_MS && this.#splicer.meshSuffices : this.#meshDownAt < now) this.#meshCarries = true;
+    if (this.#meshCarries) this.#choice.capAt(now, this.#splicer.rung); // The viewer may have chosen its rung for the downlink.
     if (this.#isCutOff(mesh) || now - this.#meshLiveAt > this.#patienceMs) this.#meshCarries = false;
     if (this.#meshCarries || mesh.state === "refused") this.#stream.close();
-    else this.#stream.open();
-    return this.#statusWith(mesh);
+    else this.#stream.open(2); // The first edge's death may be what has cut the mesh off.
+    this.#steerRung();
+    return { ...this.#statusWith(mesh), ...(this.rungs.length > 0 && { rungs: this.rungs, rung: this.#nameOf(this.#splicer.rung) }) };
   }
 
   close() {
     ++this.#turn;
     this.#stream.close();
     this.#splicer.close();
+  }
+
+  /** @param {number} rung */
+  #nameOf(rung) {
+    return (this.#choice.rungs[rung - 1] ?? this.rungs[rung - 1])?.name;
+  }
+
+  /** @returns {Record<string, string>} Where a new stream is to begin, and in which rung. */
+  #position() {
+    const [next, { wanted, rungs, wish }] = [this.#splicer.wanted, this.#choice];
+    if (next?.rung === 0) return { from: String(next.id) };
+    if (next && next.id === this.#cutAt && wanted) return { switch: String(next.id), rung: this.#nameOf(wanted) };
+    if (next && this.#nameOf(next.rung)) return { from: String(next.id), rung: this.#nameOf(next.rung) };
+    const height = rungs[wanted - 1]?.height || wish.maxHeight;
+    return height ? { max_height: String(height) } : {};
+  }
+
+  #steerRung() {
+    const { connection } = this.#stream;
+    if (!connection?.rung) return;
+    this.#choice.advance(uptime(), connection.rung);
+    const { wanted } = this.#choice;
+    if (!wanted) return;
+    this.#hurries = wanted !== connection.rung && (this.#hurries || this.#nameOf(connection.rung) === AUDIO_RUNG);
+    if (this.#hurries && (this.#cutAt = this.#splicer.cut()) !== undefined) this.#stream.reconnect();
+    else connection.changeRung(wanted, this.#nameOf(wanted));
   }
 
   /** @param {Status} mesh */
@@ -149,7 +196,7 @@ export class Supply {
     let offset = Infinity; // From the viewer's clock to ours, by the quickest segment.
     for (let media, follows; (media = (await reader.read()).value) && this.#turn === turn; follows = Number(media.id)) {
       offset = Math.min(offset, uptime() - media.sentMs);
-      this.#splicer.fromMesh({ id: Number(media.id), keyframe: media.keyframe, bornAt: media.sentMs + offset - media.ageMs, media }, follows);
+      this.#splicer.fromMesh({ id: Number(media.id), keyframe: media.keyframe, rung: media.rung ?? 0, audioOnly: media.audioOnly, bornAt: media.sentMs + offset - media.ageMs, media }, follows);
     }
     reader.cancel();
   }

@@ -34,18 +34,19 @@ void PlayerFeed::add_page(Instant now, std::weak_ptr<http::Stream> stream) {
   add(since_keyframe_.empty() ? pages_.waiting : pages_.receiving, std::move(stream));
 }
 
-void PlayerFeed::play(Instant now, Duration age, Segment segment) {
+void PlayerFeed::play(Instant now, Duration age, Segment segment, PlayedRung rung) {
   note_break(segment);
-  if (segment.media.empty() && !segment.keyframe) return;  // In a ladder, it was another rung's picture.
-  idle_seconds_ = 0;
   tables_.observe(segment.media);
   if (segment.keyframe) send_tables(age, segment);
   const Recent recent{segment.id, segment.keyframe, now - age,
-                      std::make_shared<const Bytes>(std::move(segment.media))};
+                      std::make_shared<const Bytes>(std::move(segment.media)), rung};
+  for (const auto& page : pages_.admit(segment.keyframe)) page.lock()->send(recent.labeled(now));
+  // In a ladder, it was another rung's picture. Only a page needs its number, to see that nothing is missing.
+  if (recent.media->empty() && !segment.keyframe) return;
+  idle_seconds_ = 0;
   remember(recent);
   for (const auto& player : players_.admit(segment.keyframe))
     player.lock()->send_within(kOldest - age, recent.media);
-  for (const auto& page : pages_.admit(segment.keyframe)) page.lock()->send(recent.labeled(now));
 }
 
 void PlayerFeed::keep_alive() {
@@ -100,7 +101,9 @@ const PlayerFeed::Streams& PlayerFeed::Clients::admit(bool keyframe) {
 PlayerFeed::Chunk PlayerFeed::Recent::labeled(Instant now) const {
   Bytes bytes(kLabelBytes + media->size());
   Writer out{bytes};
-  out.u64(static_cast<std::uint64_t>(id) | std::uint64_t{keyframe} << 63);
+  out.u48(id);
+  out.u8(rung.number);
+  out.u8((keyframe ? 0x80 : 0) | (rung.audio_only ? 0x40 : 0));
   out.u64(now.time_since_epoch() / 1ms);
   out.u32(std::max<Duration>(now - born, 0ms) / 1ms);
   out.u32(media->size());

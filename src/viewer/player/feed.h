@@ -3,12 +3,19 @@
 #include <optional>
 #include <vector>
 
+#include "base/rung.h"
 #include "base/segment.h"
 #include "media/latest_tables.h"
 #include "media/skip_finder.h"
 #include "platform/http/message.h"
 
 namespace mixcast {
+
+// Which version of a segment is played.
+struct PlayedRung {
+  Rung number = kWholeStream;
+  bool audio_only = false;
+};
 
 // Hands played segments to HTTP clients, so that none ever sees a frame without the keyframe before it.
 class PlayerFeed {
@@ -19,11 +26,11 @@ class PlayerFeed {
   // For the page. It begins at the last keyframe, for a picture at once, and ends at the next break: a skip,
   // an origin's restart, or a silence after which timestamps may start afresh.
   // So that the page can hide what is repeated or too old, a label precedes each segment
-  // (web/player/segments.js): its number in 8 bytes, `now` in 8, its age in 4, and its size in 4. Times are
-  // in ms. The number's top bit marks a keyframe.
+  // (web/player/segments.js): its number in 6 bytes, its rung in 1, flags in 1 (0x80: keyframe, 0x40: the
+  // rung has no video), `now` in 8, its age in 4, and its size in 4. Times are in ms.
   void add_page(Instant now, std::weak_ptr<http::Stream> stream);
 
-  void play(Instant now, Duration age, Segment segment);
+  void play(Instant now, Duration age, Segment segment, PlayedRung rung = {});
   // Once a second. Through a long break it sends players null packets, or they would time out.
   void keep_alive();
   void end();
@@ -45,6 +52,7 @@ class PlayerFeed {
     bool keyframe = false;
     Instant born;
     Chunk media;
+    PlayedRung rung;
 
     [[nodiscard]] Chunk labeled(Instant now) const;
   };

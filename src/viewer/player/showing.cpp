@@ -22,14 +22,27 @@ int most_hops(const ViewerStats& stats) {
   return stats.lanes.empty() ? 0 : std::ranges::max(stats.lanes, {}, &LaneStats::hops).hops;
 }
 
+json rungs_of(const Ladder& ladder) {
+  json rungs = json::array();
+  for (const RungInfo& rung : ladder) rungs.push_back({{"name", rung.name}, {"height", rung.height}});
+  return rungs;
+}
+
 }  // namespace
+
+std::string Showing::rung_name() const {
+  return rung_ >= kTopRung && rung_ <= ladder_.size() ? ladder_[rung_ - kTopRung].name : "";
+}
 
 void Showing::note(Instant now, ViewerEvent event) {
   // It may have waited for a starved thread, or in a paused process.
   if (const auto* played = std::get_if<Played>(&event); played != nullptr && now > played->latest)
     event = Skipped{played->segment.id, played->segment.id};
   progress_.note(now, event);
-  if (auto* played = std::get_if<Played>(&event)) feed_.play(now, played->age, std::move(played->segment));
+  if (auto* played = std::get_if<Played>(&event)) {
+    rung_ = played->rung;
+    feed_.play(now, played->age, std::move(played->segment), {rung_, rung_name() == kAudioRungName});
+  }
   if (std::holds_alternative<Ended>(event)) feed_.end();
 }
 
@@ -50,6 +63,8 @@ std::string Showing::status_json(Instant now) const {
       {"decode_age_ms", whole_ms(stats_.decode_age)},
       {"neighbors", stats_.neighbors},
       {"suppliers", suppliers_of(stats_)},
+      {"rungs", rungs_of(ladder_)},
+      {"rung", rung_name()},
       {"hops", most_hops(stats_)},
       {"stream_kbps", stats_.stream_rate.to_kbps()},
       {"upload_kbps", upload_.rate().to_kbps()},

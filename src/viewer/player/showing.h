@@ -16,6 +16,7 @@ class Showing {
   explicit Showing(std::optional<Rate> max_upload) : max_upload_(max_upload) {}
 
   void set_max_upload(std::optional<Rate> most) { max_upload_ = most; }
+  void set_ladder(const Ladder& ladder) { ladder_ = ladder; }
   void note(Instant now, ViewerEvent event);
   // About once a second.
   void update(Instant now, const ViewerStats& stats);
@@ -25,7 +26,11 @@ class Showing {
   [[nodiscard]] std::string status_json(Instant now) const;
 
  private:
+  [[nodiscard]] std::string rung_name() const;
+
   std::optional<Rate> max_upload_;
+  Ladder ladder_;
+  Rung rung_ = kWholeStream;  // Of the last played segment.
   PlayerFeed feed_;
   Progress progress_;
   ViewerStats stats_;

@@ -88,9 +88,8 @@ class Peer {
  public:
   Peer(const ViewerConfig& config, const Seed& seed, bool has_net, bool logs_events)
       : viewer_(read_clock(), real_crypto(), config, seed),
-        switchboard_(connections_, config.trackers, config.trackers.front() != rtc::tunnel_end()),
+        switchboard_(connections_, config.trackers, true),
         showing_(config.max_upload),
-        tunneled_(config.trackers.front() == rtc::tunnel_end()),
         logs_events_(logs_events) {
     if (has_net) net_.emplace(viewer_, Channel{real_crypto(), config.channel});
   }
@@ -101,14 +100,14 @@ class Peer {
     viewer_.limit_upload(most);
     showing_.set_max_upload(most);
   }
+  void wish_for(RungWish wish) { viewer_.wish_for(std::move(wish)); }
   void open_video(int id) {
     showing_.feed().add_page(read_clock(), video_ = std::make_shared<WorkerStream>(id));
   }
 
   void handle_open(ConnectionId id) {
     const Instant now = read_clock();
-    const auto to = switchboard_.handle_open(now, id);
-    if (to && !tunneled_) viewer_.note_channel_open(now, *to);
+    if (const auto to = switchboard_.handle_open(now, id)) viewer_.note_channel_open(now, *to);
   }
   void handle_message(ConnectionId id, ByteSpan message) {
     const Instant now = read_clock();
@@ -140,7 +139,6 @@ class Peer {
     switchboard_.set_shard(viewer_.trackers().shard());
     std::array<std::uint8_t, kMaxDatagram> buffer;
     while (const auto transmit = viewer_.poll_transmit(now, buffer)) {
-      if (tunneled_ && transmit->to != rtc::tunnel_end()) continue;
       const ByteView datagram = ByteView{buffer}.first(transmit->size);
       switchboard_.send(now, transmit->to, datagram, viewer_.introducers().of(transmit->to, datagram));
     }
@@ -161,6 +159,7 @@ class Peer {
   void tend(Instant now) {
     next_tend_ = now + kTendInterval;
     switchboard_.tick(now);
+    showing_.set_ladder(viewer_.trackers().level().ladder);
     viewer_.set_reaches_browsers(switchboard_.reaches_browsers());
     if (now >= next_stats_) {
       next_stats_ = now + 1s;
@@ -185,7 +184,6 @@ class Peer {
   browser::Switchboard switchboard_;
   Showing showing_;
   std::shared_ptr<WorkerStream> video_;
-  bool tunneled_;
   bool logs_events_;
   bool has_played_ = false;
   Instant next_tend_ = kLongAgo;
@@ -212,11 +210,12 @@ TO_WORKER(addTracker) bool add_tracker(std::size_t size) {
       .has_value();
 }
 
-// The input is the channel id, a seed, the link key's secret and any ticket. Without trackers, it goes
-// through a tunnel.
+// The input is the channel id, a seed, the link key's secret and any ticket.
 TO_WORKER(start)
-void start(std::size_t size, int max_upload_kbps, bool has_net, bool logs_events, double waited_ms) {
-  ViewerConfig config{.trackers = trackers.empty() ? std::vector{rtc::tunnel_end()} : trackers};
+void start(std::size_t size, int max_upload_kbps, bool has_net, bool logs_events, double waited_ms,
+           double least_delay_ms) {
+  ViewerConfig config{.trackers = trackers};
+  config.least_delay = from_ms(least_delay_ms);
   config.most_delay = Showing::kMostDelay;
   config.startup = from_ms(waited_ms);
   config.held_back = [](const Address& to) { return peer->switchboard().held_back(to); };
@@ -248,6 +247,10 @@ TO_WORKER(handleClose) void handle_close(int id) { peer->switchboard().handle_cl
 // It ends the stream that was opened before.
 TO_WORKER(openVideo) void open_video(int id) { peer->open_video(id); }
 TO_WORKER(limitUpload) void limit_upload(int kbps) { peer->limit_upload(limit_of(kbps)); }
+// The input is the rung's name, or empty.
+TO_WORKER(wishFor) void wish_for(std::size_t size, int max_height, bool hidden) {
+  peer->wish_for({.name = std::string{input_text(size)}, .max_height = max_height, .hidden = hidden});
+}
 TO_WORKER(stop) void stop() { peer->stop(); }
 // Milliseconds until the next turn, or -1 for none.
 TO_WORKER(turn) double turn() { return to_ms(peer->turn().value_or(-1ms)); }

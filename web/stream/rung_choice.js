@@ -1,0 +1,64 @@
+// Which rung of a ladder the page takes from the HTTP stream (journal/page-ladder.md). Rungs count from 1, the highest.
+
+/**
+ * @typedef {{name: string, height: number, kbps: number, live: boolean}} Rung
+ * @typedef {{name?: string, maxHeight?: number, hidden?: boolean}} Wish As RungWish in src/protocol/mesh/viewer_types.h.
+ */
+
+export const AUDIO_RUNG = "audio";
+// The margins are those of src/protocol/mesh/ladder/rung_chooser.cpp.
+const MARGIN = 1.5;
+const MARGIN_TO_STAY = 1.1;
+// Nothing tells that a downlink has widened, so a climb is the probe. Each one that fails doubles the rest before the next.
+const REST_MS = { least: 8000, most: 64_000 };
+const PROVEN_MS = 20_000;
+
+export class RungChoice {
+  /** @type {Rung[]} */
+  rungs = [];
+  /** The highest rung that the server gives everybody. */
+  base = 1;
+  /** @type {Wish} */
+  wish = {};
+  #cap = 1; // The highest rung that the downlink may carry.
+  #cappedAt = -Infinity;
+  #climbedAt = -Infinity;
+  #restMs = REST_MS.least;
+
+  /** 0 without a ladder. */
+  get wanted() {
+    const { name, maxHeight, hidden } = this.wish;
+    const named = (hidden && this.#numberOf(AUDIO_RUNG)) || this.#numberOf(name);
+    return named || this.#highest(({ height }, number) => number >= Math.max(this.base, this.#cap) && height <= (maxHeight || Infinity));
+  }
+
+  /** @type {(now: number, rung: number, bandwidthKbps: number) => boolean} Returns whether `rung` is too much for the downlink. */
+  noteBandwidth(now, rung, bandwidthKbps) {
+    if (!(bandwidthKbps < MARGIN_TO_STAY * this.rungs[rung - 1]?.kbps)) return false;
+    if (rung >= this.#cap) this.#restMs = now - this.#climbedAt < PROVEN_MS ? Math.min(2 * this.#restMs, REST_MS.most) : REST_MS.least;
+    this.capAt(now, this.#highest(({ kbps }) => MARGIN * kbps <= bandwidthKbps));
+    return true;
+  }
+
+  /** @type {(now: number, rung: number) => void} */
+  capAt(now, rung) {
+    if (this.rungs[rung - 1]?.name !== AUDIO_RUNG) [this.#cap, this.#cappedAt] = [rung, now];
+  }
+
+  /** @type {(now: number, rung: number) => void} Call several times a second, with the rung that arrives. */
+  advance(now, rung) {
+    if (this.#cap <= 1 || rung > this.#cap || now - this.#cappedAt < this.#restMs) return;
+    [this.#cap, this.#cappedAt, this.#climbedAt] = [this.#cap - 1, now, now];
+  }
+
+  /** @param {string | undefined} name */
+  #numberOf(name) {
+    return 1 + this.rungs.findIndex((rung) => rung.name === name);
+  }
+
+  /** @param {(rung: Rung, number: number) => boolean} fits If no rung with video fits, the result is the lowest. */
+  #highest(fits) {
+    const numbers = this.rungs.flatMap(({ name, live }, index) => (live && name !== AUDIO_RUNG ? index + 1 : []));
+    return numbers.find((number) => fits(this.rungs[number - 1], number)) ?? numbers.at(-1) ?? 0;
+  }
+}
