@@ -8,7 +8,9 @@
 #include "origin/archive/kept/files.h"
 #include "origin/archive/key_file.h"
 #include "origin/archive/retention.h"
+#include "origin/archive/rung_names.h"
 #include "origin/export/export.h"
+#include "origin/export/rung_picker.h"
 #include "origin/export/stored_takes.h"
 
 namespace mixcast {
@@ -19,6 +21,7 @@ struct ArchiveFlags {
   Path out;
   Excerpt excerpt;
   std::string take;
+  std::string rung;
   bool accept_holes = false;
   std::uint64_t keep_mb = 0;
 };
@@ -90,12 +93,28 @@ Result<> print_takes(const Path& folder) {
   return print_line(table);
 }
 
+// `last_born` tells which start of the origin named the rungs.
+Result<> write_out(const StreamPlayer& whole, EventTime last_born, const ArchiveFlags& flags) {
+  std::vector<std::string> missing;
+  const StreamPlayer one_rung = [&](const SegmentVisitor& visit) {
+    RungPicker picker{flags.rung, rung_names_at(flags.data, last_born), visit};
+    const Result<> played =
+        whole(std::bind_front(&RungPicker::add, &picker)).and_then([&] { return picker.finish(); });
+    if (const auto from = picker.first_outage())
+      missing = {fmt::format("the rung {} has no video from {} on, though another has", flags.rung,
+                             to_local_time(*from))};
+    return played;
+  };
+  const StreamPlayer& play = flags.rung.empty() ? whole : one_rung;
+  return (flags.out.empty() ? play(print_media) : export_recording(play, flags.out, !flags.rung.empty()))
+      .and_then([&] { return weigh("export", missing, flags); });
+}
+
 Result<> export_take(const ArchiveFlags& flags) {
   std::vector<StoredTake> takes = StoredTake::list(flags.data);
   const auto take = std::ranges::find(takes, flags.take, &StoredTake::name);
   if (take == takes.end()) return fail("--take: there is no take {}; 'archive takes' lists them", flags.take);
-  const StreamPlayer play = std::bind_front(&StoredTake::play, &*take);
-  const Result<> written = flags.out.empty() ? play(print_media) : export_recording(play, flags.out);
+  const Result<> written = write_out(std::bind_front(&StoredTake::play, &*take), take->last_born(), flags);
   return written.and_then([&] {
     return weigh("export", {take->holes().begin(), take->holes().end()}, flags);
   });
@@ -104,10 +123,10 @@ Result<> export_take(const ArchiveFlags& flags) {
 Result<> export_excerpt(const ArchiveFlags& flags) {
   return Recording::open(flags.data, flags.excerpt).and_then([&](Recording recording) {
     const auto play = [&](const SegmentVisitor& visit) {
-      return recording.play(visit, joiner::Stamps::kContinued);
+      return recording.play(visit, flags.out.empty() ? joiner::Stamps::kAsRead : joiner::Stamps::kContinued);
     };
     const Result<> written =
-        flags.out.empty() ? recording.play(print_media) : export_recording(play, flags.out);
+        write_out(play, recording.clips().empty() ? EventTime::max() : recording.clips().back().born, flags);
     const Result<> whole = judge(recording, flags);
     return written ? whole : written;
   });
@@ -144,7 +163,9 @@ void add_holes_flag(CLI::App& command, ArchiveFlags& flags) {
 }
 
 void add_export_flags(CLI::App& command, ArchiveFlags& flags) {
-  command.add_option("--out", flags.out, "A new .mp4 or .mkv file, with breaks closed up; needs FFmpeg")
+  command
+      .add_option("--out", flags.out,
+                  "A new .mp4, .mkv, .mov or .ts file, with breaks closed up; all but .ts need FFmpeg")
       ->type_name("FILE");
   command
       .add_option("--event", flags.excerpt.event,
@@ -164,6 +185,11 @@ void add_export_flags(CLI::App& command, ArchiveFlags& flags) {
           "--segments", set_segments, "Only these numbers, such as a version that a takeover replaced")
       ->delimiter('-')
       ->type_name("FIRST-LAST");
+  command
+      .add_option("--rung", flags.rung,
+                  "One quality of a ladder, by its name or as in 720p; by default --out has the highest, and "
+                  "stdout has all")
+      ->type_name("NAME");
   command.add_option("--take", flags.take, "One server's input as it was read: its id in 'archive takes'")
       ->type_name("ID")
       ->excludes("--event", "--from", "--to", "--segments");

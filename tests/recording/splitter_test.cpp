@@ -21,9 +21,8 @@ Duration length_of_slides(int counted, Duration stamps_apart = 2s) {
     EXPECT_TRUE(splitter.add(segment));
   }
   splitter.finish();
-  const ByteView pictures = ByteView{splitter.tracks().back().output}.last(3 * kTsPacketBytes);
-  const std::int64_t ticks = TsPacket{pictures.last(kTsPacketBytes)}.dts().value() -
-                             TsPacket{pictures.first(kTsPacketBytes)}.dts().value();
+  const std::vector<Splitter::Unit> units = splitter.take_units();
+  const std::int64_t ticks = units.at(2).dts + units.at(2).shift - units.at(0).dts - units.at(0).shift;
   return Duration{1s} * ticks / kTsTicksPerSecond;
 }
 

@@ -1,12 +1,13 @@
 #include "origin/export/export.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <csignal>
 #include <sstream>
 
 #include "origin/export/draft_file.h"
-#include "origin/export/splitter.h"
+#include "origin/export/ts_writer.h"
 #include "platform/os/child.h"
 #include "platform/os/pipe.h"
 
@@ -15,10 +16,6 @@ namespace {
 
 using Words = std::vector<std::string>;
 using Track = Splitter::Track;
-
-bool is_picture(const Track& track) {
-  return track.stream.kind() == ElementaryStream::Kind::kVideo && track.ordinal == 0;
-}
 
 // By which another process can open it.
 std::string path_of(const Fd& file) { return fmt::format("/proc/{}/fd/{}", getpid(), file.get()); }
@@ -93,17 +90,18 @@ Words encode_anew(const Track& track, std::size_t output) {
   return words;
 }
 
-// The archive is read twice. The first time, the small tracks go to scratch files. The second time, the
-// picture goes straight to FFmpeg, so that an export needs little more room than its result.
+// The archive is read twice. The first time shows which tracks there are, and the small ones go to scratch
+// files if FFmpeg will need them. The second time, the picture goes straight to FFmpeg, so that an export
+// needs little more room than its result. MPEG-TS is written without FFmpeg, which cannot keep SCTE-35.
 class Export {
  public:
-  Export(const StreamPlayer& play, Path file) : play_(play), file_(std::move(file)) {}
+  Export(const StreamPlayer& play, Path file, bool is_rung)
+      : play_(play), file_(std::move(file)), is_rung_(is_rung) {}
 
   Result<> run() {
     const DraftFile draft{file_};
     return survey()
-        .and_then([&] { return scratch_file_beside(file_); })
-        .and_then([&](const Fd& log) { return mux(draft.path(), log); })
+        .and_then([&] { return is_ts_ ? write_ts(draft.path()) : mux(draft.path()); })
         .and_then([&] { return draft.publish(); })
         .and_then([&]() -> Result<> {
           if (omissions_.empty()) return {};
@@ -112,74 +110,103 @@ class Export {
   }
 
  private:
-  Result<> survey() {
-    const auto visit = [&](const Segment& segment) {
-      return survey_.add(segment).and_then([&] { return set_tracks_aside(); });
-    };
-    if (auto played = play_(visit); !played) return played;
-    survey_.finish();
-    if (auto stored = set_tracks_aside(); !stored) return stored;
-    if (!survey_.passed_over().empty())
-      warn(fmt::format("{} leaves out: {}. An export without --out has all of the stream", file_.string(),
-                       fmt::join(survey_.passed_over(), ", ")));
-    if (const auto& broken = survey_.broken_sound(); !broken.empty())
-      warn(fmt::format("sound that was cut short is left out, first at {} ({} in all)",
-                       to_local_time(broken[0]), broken.size()));
-    for (const int pid : survey_.left_out())
-      omissions_.push_back(fmt::format("PID {} is left out, being neither known picture nor sound", pid));
-    if (std::ranges::any_of(survey_.tracks(), is_picture)) return {};
-    return fail("there is no video to export");
-  }
+  using UnitVisitor = std::function<Result<>(const Splitter::Unit&)>;
 
-  Result<> set_tracks_aside() {
-    for (std::size_t i = 0; Track & track : survey_.tracks()) {
-      if (i == aside_.size()) {
-        auto file = scratch_file_beside(file_);
-        if (!file) return fail("{}", file.error());
-        aside_.push_back(std::move(*file));
-      }
-      const Bytes output = std::exchange(track.output, {});
-      if (!write_all(aside_[i++].get(), is_picture(track) ? ByteView{} : output))
-        return fail_errno("cannot write {}", file_.string());
-    }
-    return {};
-  }
-
-  Result<> mux(const Path& draft, const Fd& log) {
-    Pipe picture = Pipe::open();
-    auto ffmpeg = Child::start(
-        {.words = command(draft), .input = picture.reading.get(), .output = log.get(), .errors = log.get()});
-    if (!ffmpeg)
-      return fail("{}; install FFmpeg, or leave out --out to get MPEG-TS on stdout", ffmpeg.error());
-    picture.reading = {};
-    send_picture(std::move(picture.writing));
-    const bool ok = ffmpeg->wait().ok();
-    return check_log(ok, text_of(log));
-  }
-
-  // What goes wrong here shows in FFmpeg's count of frames.
-  void send_picture(Fd pipe) const {
-    Splitter splitter;
-    const auto send = [&]() -> Result<> {
-      for (Track& track : splitter.tracks()) {
-        const Bytes output = std::exchange(track.output, {});
-        if (is_picture(track) && !write_all(pipe.get(), output)) return fail("FFmpeg has gone");
+  Result<> split(Splitter& splitter, const UnitVisitor& visit) const {
+    const auto pass_on = [&]() -> Result<> {
+      for (const Splitter::Unit& unit : splitter.take_units()) {
+        if (auto visited = visit(unit); !visited) return visited;
       }
       return {};
     };
-    std::ignore = play_([&](const Segment& segment) { return splitter.add(segment).and_then(send); });
-    splitter.finish();
-    std::ignore = send();
+    return play_([&](const Segment& segment) { return splitter.add(segment).and_then(pass_on); })
+        .map([&] { splitter.finish(); })
+        .and_then(pass_on);
+  }
+
+  Result<> write(const Fd& to, ByteView bytes) const {
+    if (!write_all(to.get(), bytes)) return fail_errno("cannot write {}", file_.string());
+    return {};
+  }
+
+  Result<> survey() {
+    const auto visit = [&](const Splitter::Unit& unit) { return is_ts_ ? Result<>{} : set_aside(unit); };
+    if (auto played = split(survey_, visit); !played) return played;
+    std::set<std::string> passed_over = survey_.passed_over();
+    for (const int pid : survey_.left_out()) {
+      if (is_rung_)
+        passed_over.insert(fmt::format("another program's track on PID {}", pid));
+      else
+        omissions_.push_back(fmt::format("PID {} is left out, being neither known picture nor sound", pid));
+    }
+    if (!passed_over.empty())
+      warn(
+          fmt::format("{} leaves out: {}. --rung chooses another quality, a .ts file keeps cues and "
+                      "metadata, and an export without --out has all of the stream",
+                      file_.string(), fmt::join(passed_over, ", ")));
+    if (const auto& broken = survey_.broken_sound(); !broken.empty())
+      warn(fmt::format("sound that was cut short is left out, first at {} ({} in all)",
+                       to_local_time(broken[0]), broken.size()));
+    if (picture_track() < std::ssize(survey_.tracks())) return {};
+    return fail("there is no video to export");
+  }
+
+  [[nodiscard]] int picture_track() const {
+    return static_cast<int>(std::ranges::find_if(survey_.tracks(), &Track::is_picture) -
+                            survey_.tracks().begin());
+  }
+
+  Result<> set_aside(const Splitter::Unit& unit) {
+    if (survey_.tracks()[unit.track].is_picture()) return {};
+    if (!aside_.contains(unit.track)) {
+      auto file = scratch_file_beside(file_);
+      if (!file) return fail("{}", file.error());
+      aside_.try_emplace(unit.track, std::move(*file), TsWriter{survey_, unit.track});
+    }
+    auto& [file, writer] = aside_.at(unit.track);
+    return write(file, writer.pack(unit));
+  }
+
+  // All tracks, or `only` one.
+  Result<> write_again(const Fd& to, std::optional<int> only) const {
+    Splitter splitter{is_ts_};
+    TsWriter writer{survey_, only};
+    return split(splitter, [&](const Splitter::Unit& unit) -> Result<> {
+      if (unit.track >= std::ssize(survey_.tracks())) return fail("the archive changed during the export");
+      return !only || unit.track == only ? write(to, writer.pack(unit)) : Result<>{};
+    });
+  }
+
+  Result<> write_ts(const Path& draft) const {
+    const Fd file{::open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666)};
+    if (!file) return fail_errno("cannot write {}", file_.string());
+    return write_again(file, std::nullopt);
+  }
+
+  Result<> mux(const Path& draft) {
+    const auto log = scratch_file_beside(file_);
+    if (!log) return fail("{}", log.error());
+    Pipe picture = Pipe::open();
+    auto ffmpeg = Child::start({.words = command(draft),
+                                .input = picture.reading.get(),
+                                .output = log->get(),
+                                .errors = log->get()});
+    if (!ffmpeg)
+      return fail("{}; install FFmpeg, or leave out --out to get MPEG-TS on stdout", ffmpeg.error());
+    picture.reading = {};
+    // What goes wrong here shows in FFmpeg's count of frames.
+    std::ignore = write_again(std::exchange(picture.writing, {}), picture_track());
+    const bool ok = ffmpeg->wait().ok();
+    return check_log(ok, text_of(*log));
   }
 
   Words command(const Path& draft) {
     Words inputs{"ffmpeg", "-nostdin", "-loglevel", "level+error", "-progress", "pipe:1", "-stats_period",
                  "3600",   "-copyts",  "-f",        "mpegts",      "-i",        "pipe:0"};
     Words outputs{"-map", "0", "-c", "copy", "-avoid_negative_ts", "make_zero"};
-    for (std::size_t i = 0, input = 0; i < aside_.size(); ++i) {
-      const Track& track = survey_.tracks()[i];
-      if (is_picture(track) || track.stamped_units == 0) continue;
-      inputs.insert(inputs.end(), {"-f", "mpegts", "-i", "file:" + path_of(aside_[i])});
+    for (std::size_t input = 0; const auto& [index, aside] : aside_) {
+      const Track& track = survey_.tracks()[index];
+      inputs.insert(inputs.end(), {"-f", "mpegts", "-i", "file:" + path_of(aside.first)});
       outputs.insert(outputs.end(), {"-map", std::to_string(++input)});
       const auto why = why_encoded_anew(track, file_);
       if (!why) continue;
@@ -198,7 +225,7 @@ class Export {
     if (!complaints.own.empty()) omissions_.push_back("FFmpeg says: " + complaints.own.front());
     const auto count = log.rfind("frame=");
     const std::int64_t written = count == std::string::npos ? 0 : std::strtoll(&log[count + 6], nullptr, 10);
-    const std::int64_t frames = std::ranges::find_if(survey_.tracks(), is_picture)->stamped_units;
+    const std::int64_t frames = survey_.tracks()[picture_track()].stamped_units;
     if (written < frames)
       omissions_.push_back(fmt::format("FFmpeg left out {} of {} frames", frames - written, frames));
     return {};
@@ -206,21 +233,23 @@ class Export {
 
   const StreamPlayer& play_;
   Path file_;
-  Splitter survey_;
-  std::vector<Fd> aside_;  // One for each track.
+  bool is_rung_;
+  bool is_ts_ = file_.extension() == ".ts";
+  Splitter survey_{is_ts_};
+  std::map<int, std::pair<Fd, TsWriter>> aside_;  // By track.
   std::vector<std::string> omissions_;
 };
 
 }  // namespace
 
-Result<> export_recording(const StreamPlayer& play, const Path& file) {
+Result<> export_recording(const StreamPlayer& play, const Path& file, bool is_rung) {
   if (std::error_code ignored; std::filesystem::exists(file, ignored))
     return fail("{} exists already", file.string());
   if (std::ranges::count(std::array{".mp4", ".mkv", ".mov", ".ts"}, file.extension().string()) == 0)
     return fail("--out: the name must end in .mp4, .mkv, .mov or .ts");
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
-  return Export{play, file}.run();
+  return Export{play, file, is_rung}.run();
 }
 
 }  // namespace mixcast

@@ -1,6 +1,6 @@
 #include "origin/export/splitter.h"
 
-#include <bitstream/mpeg/psi/psi.h>
+#include <bitstream/mpeg/psi/pmt.h>
 
 #include "media/pes_writer.h"
 #include "origin/export/excerpt.h"
@@ -10,29 +10,16 @@ namespace {
 
 using Kind = ElementaryStream::Kind;
 
-constexpr int kPmtPid = 0x20;
-constexpr int kTrackPid = 0x21;
 constexpr std::size_t kMaxBeforeTables = 16 << 20;
 
-std::uint8_t byte(std::size_t value) { return static_cast<std::uint8_t>(value); }
-
-void append_table(Bytes& output, int pid, int table, Bytes body) {
-  const std::size_t length = body.size() + 9;
-  body.insert(body.begin(), {byte(table), byte(0xb0 | length >> 8), byte(length), 0, 1, 0xc1, 0, 0});
-  body.resize(body.size() + PSI_CRC_SIZE);
-  psi_set_crc(body.data());
-  int counter = 0;
-  std::ranges::copy(section_packets(pid, body, counter), std::back_inserter(output));
+// Tracks of one family stand in for each other when the encoder changes.
+std::pair<Kind, int> family_of(const ElementaryStream& stream) {
+  return {stream.kind(), stream.kind() == Kind::kOther ? stream.type : 0};
 }
 
-Bytes tables_for(const ElementaryStream& stream) {
-  const std::size_t length = stream.descriptors.size();
-  Bytes map{0xff, 0xff, 0xf0, 0, byte(stream.type), 0xe0, kTrackPid, byte(0xf0 | length >> 8), byte(length)};
-  map.insert(map.end(), stream.descriptors.begin(), stream.descriptors.end());
-  Bytes tables;
-  append_table(tables, kPatPid, 0, {0, 1, 0xe0, kPmtPid});
-  append_table(tables, kPmtPid, 2, map);
-  return tables;
+std::uint8_t usual_pes_stream(Kind kind) {
+  if (kind == Kind::kOther) return PesPacket::kPrivateStream;
+  return kind == Kind::kVideo ? PesPacket::kVideoStream : PesPacket::kAudioStream;
 }
 
 // The profile, sampling rate and channels.
@@ -56,20 +43,25 @@ Result<> Splitter::add(const Segment& segment) {
 }
 
 void Splitter::finish() {
-  for (const AccessUnit& unit : reader_.flush()) write(unit);
+  for (AccessUnit& unit : reader_.flush()) write(std::move(unit));
+  write_data();
 }
 
 Result<> Splitter::read(ByteView media) {
   for (const TsPacket packet : ts_packets(media)) {
-    const PacketReading& reading = reader_.add(packet);
+    PacketReading& reading = reader_.add(packet);
     if (const auto found = track_of_pid_.find(packet.pid()); found == track_of_pid_.end()) {
       note_unassigned(packet, reading.track);
     } else {
-      if (reading.follows_gap) tracks_[found->second].unbroken_since.reset();
-      if (reading.spoils_pes && !reading.is_video) broken_sound_.push_back(born_);
+      Track& track = tracks_[found->second];
+      if (reading.follows_gap) track.unbroken_since.reset();
+      if (reading.spoils_pes && reading.kind == Kind::kAudio) broken_sound_.push_back(born_);
+      if (!reading.is_video) track.pes_stream = packet.pes_stream().value_or(track.pes_stream);
     }
+    awaits_picture_ = awaits_picture_ || reading.is_table;
     for (const AccessUnit& picture : reading.begun) begun_pictures_[picture.pid].push_back(place(picture));
-    for (const AccessUnit& unit : reading.finished) write(unit);
+    for (AccessUnit& unit : reading.finished) write(std::move(unit));
+    if (!awaits_picture_) write_data();
     if (!reading.tables_changed) continue;
     if (auto assigned = assign_tracks(); !assigned) return assigned;
   }
@@ -79,14 +71,18 @@ Result<> Splitter::read(ByteView media) {
 Result<> Splitter::assign_tracks() {
   if (reader_.tables().streams().empty()) return {};  // A new PAT has come, and its PMT will.
   track_of_pid_.clear();
-  std::map<Kind, int> seen;
+  std::map<std::pair<Kind, int>, int> seen;
   for (const ElementaryStream& stream : reader_.tables().streams()) {
-    if (stream.kind() == Kind::kOther) continue;
-    const int ordinal = seen[stream.kind()]++;
+    if (stream.kind() == Kind::kOther && !keeps_data_) continue;
+    const int ordinal = seen[family_of(stream)]++;
     auto track = std::ranges::find_if(tracks_, [&](const Track& each) {
-      return each.stream.kind() == stream.kind() && each.ordinal == ordinal;
+      return family_of(each.stream) == family_of(stream) && each.ordinal == ordinal;
     });
-    if (track == tracks_.end()) track = tracks_.insert(track, {stream, ordinal, tables_for(stream)});
+    if (track == tracks_.end())
+      track = tracks_.insert(track, {stream, ordinal, usual_pes_stream(stream.kind())});
+    if (const Bytes& pmt = reader_.tables().main().section; stream.kind() == Kind::kOther)
+      program_descriptors_.assign(&pmt[PMT_HEADER_SIZE],
+                                  &pmt[PMT_HEADER_SIZE + pmt_get_desclength(pmt.data())]);
     if (track->stream.codec() != stream.codec()) {
       return fail(
           "the encoder changed from {} to {} at {}, and one file cannot hold both. Export each part with "
@@ -123,24 +119,34 @@ std::optional<Splitter::Place> Splitter::place(const AccessUnit& unit) {
   track.stamped_units += unit.stamped ? 1 : 0;
   const Duration pause =
       std::max<Duration>(born_ - std::exchange(track.unbroken_since, born_).value_or(born_), 0s);
-  return Place{found->second,
-               timeline_.place(found->second, unit.dts, unit.pts, pause / 1ms * kTsTicksPerSecond / 1000)};
+  const std::int64_t shift =
+      timeline_.place(found->second, unit.dts, unit.pts, pause / 1ms * kTsTicksPerSecond / 1000);
+  if (track.is_picture()) {
+    picture_shift_ = shift;
+    awaits_picture_ = false;
+  }
+  return Place{found->second, shift};
 }
 
-void Splitter::write(const AccessUnit& unit) {
+void Splitter::write(AccessUnit unit) {
+  const auto found = track_of_pid_.find(unit.pid);
+  if (found != track_of_pid_.end() && tracks_[found->second].stream.kind() == Kind::kOther)
+    return waiting_data_.push_back({std::move(unit), found->second});
   auto& begun = begun_pictures_[unit.pid];
   const std::optional<Place> at = begun.empty() ? place(unit) : begun.front();
   if (!begun.empty()) begun.pop_front();
   if (!at) return;
   Track& track = tracks_[at->track];
-  const bool is_video = track.stream.kind() == Kind::kVideo;
-  if (unit.damaged && !is_video) return;  // FFmpeg gives up at the first sound that is not whole.
+  // FFmpeg gives up at the first sound that is not whole.
+  if (unit.damaged && track.stream.kind() == Kind::kAudio) return;
   if (track.stream.syntax() == ElementaryStream::Syntax::kAdts && unit.bytes.size() > 3)
     track.aac_formats.insert(aac_format(unit.bytes));
-  PesPacket pes{
-      is_video ? PesPacket::kVideoStream : PesPacket::kAudioStream, {.flagged = unit.keyframe}, unit.bytes};
-  if (unit.stamped || !is_video) pes.label.stamps = {unit.pts + at->shift, unit.dts + at->shift};
-  append_pes(track.output, kTrackPid, track.counter, pes);
+  units_.push_back({std::move(unit), at->track, at->shift});
+}
+
+void Splitter::write_data() {
+  for (Unit& unit : std::exchange(waiting_data_, {}))
+    units_.emplace_back(std::move(unit)).shift = picture_shift_;
 }
 
 }  // namespace mixcast

@@ -1,31 +1,12 @@
 #include "origin/join/stitcher.h"
 
+#include "media/restamp.h"
+
 namespace mixcast::joiner {
 namespace {
 
 // They outlast what a seam is given of its surroundings.
 constexpr std::size_t kHeldClips = 512;
-
-constexpr std::size_t kPtsAt = 9;
-constexpr std::size_t kDtsAt = 14;
-
-// It keeps the four bits before the timestamp.
-void shift_stamp(ByteSpan at, std::int64_t ticks) {
-  const std::int64_t time = ticks + (std::int64_t{at[0] & 0x0e} << 29 | at[1] << 22 | (at[2] & 0xfe) << 14 |
-                                     at[3] << 7 | at[4] >> 1);
-  at[0] = (at[0] & 0xf1) | (time >> 29 & 0x0e);
-  at[1] = time >> 22;
-  at[2] = time >> 14 | 1;
-  at[3] = time >> 7;
-  at[4] = time << 1 | 1;
-}
-
-void shift_timestamps(ByteSpan packet, std::int64_t ticks) {
-  if (!TsPacket{packet}.dts()) return;
-  const ByteSpan pes = packet.last(TsPacket{packet}.payload().size());
-  shift_stamp(pes.subspan(kPtsAt), ticks);
-  if ((pes[7] & 0x40) != 0) shift_stamp(pes.subspan(kDtsAt), ticks);
-}
 
 }  // namespace
 
@@ -34,10 +15,8 @@ void Stitcher::seam(Surroundings old_input, Surroundings new_input, std::int64_t
   std::map<int, std::int64_t> written = std::exchange(written_, {});
   const std::int64_t old_shift = shift_;
   if (stamps_ == Stamps::kContinued) shift_ -= offset;
-  std::set<int> pids = audio_pids(new_input.before);
-  pids.merge(audio_pids(new_input.after));
-  std::set<int> old_pids = audio_pids(old_input.before);
-  old_pids.merge(audio_pids(old_input.after));
+  const std::set<int> pids = side_tracks(new_input);
+  const std::set<int> old_pids = side_tracks(old_input);
   // Tracks are matched by their PIDs.
   if (!std::ranges::includes(pids, old_pids) && !std::ranges::includes(old_pids, pids))
     unproved_.insert(held_.back().born);
@@ -58,11 +37,40 @@ void Stitcher::seam(Surroundings old_input, Surroundings new_input, std::int64_t
   }
 }
 
+std::set<int> Stitcher::side_tracks(Surroundings input) const {
+  std::set<int> pids = audio_pids(input.before);
+  pids.merge(audio_pids(input.after));
+  const ElementaryStream* main = tables_.first(ElementaryStream::Kind::kVideo);
+  for (const ProgramMap& program : tables_.programs()) {
+    for (const ElementaryStream& stream : program.streams) {
+      if (stream.kind() == ElementaryStream::Kind::kVideo && stream.pid != main->pid) pids.insert(stream.pid);
+    }
+  }
+  return pids;
+}
+
+Bytes Stitcher::shifted_cues(const TsPacket& packet) {
+  Bytes packets;
+  for (Section& cue : cues_[packet.pid()].add(packet)) {
+    shift_cue(cue.bytes, shift_);
+    int counter = 0;
+    counters_[packet.pid()].shift.reset();
+    append(packets, section_packets(packet.pid(), cue.bytes, counter), 0);
+  }
+  return packets;
+}
+
 void Stitcher::add(Segment clip) {
   Bytes media;
   media.reserve(clip.media.size());
   for (const TsPacket packet : ts_packets(clip.media)) {
-    if (packet.payload().empty() || ++written_[packet.pid()] > 0) append(media, packet.bytes(), shift_);
+    tables_.observe(packet);
+    const ElementaryStream* stream = tables_.find(packet.pid());
+    if (stamps_ == Stamps::kContinued && stream != nullptr && stream->type == kCueStreamType) {
+      std::ranges::copy(shifted_cues(packet), std::back_inserter(media));
+    } else if (packet.payload().empty() || ++written_[packet.pid()] > 0) {
+      append(media, packet.bytes(), shift_);
+    }
   }
   if (stamps_ == Stamps::kContinued || clip.media.size() - media.size() >= kTsPacketBytes)
     clip.media = std::move(media);

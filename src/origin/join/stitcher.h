@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/segment.h"
+#include "media/program.h"
 #include "origin/join/audio_cut.h"
 
 namespace mixcast::joiner {
@@ -15,8 +16,8 @@ enum class Stamps {
   kContinued,  // The new input's timestamps and continuity counters go on from the old one's.
 };
 
-// Passes on the clips of an edit list, and gives each audio track its own cut at the seams (audio_cut.h).
-// The stream of one muxer passes as it is.
+// Passes on the clips of an edit list, and gives each audio track, and each further rung of a ladder, its own
+// cut at the seams (audio_cut.h). The stream of one muxer passes as it is.
 class Stitcher {
  public:
   explicit Stitcher(Stamps stamps) : stamps_(stamps) {}
@@ -32,11 +33,15 @@ class Stitcher {
   [[nodiscard]] const std::set<EventTime>& losses() const { return losses_; }
 
  private:
+  [[nodiscard]] std::set<int> side_tracks(Surroundings input) const;
+  [[nodiscard]] Bytes shifted_cues(const TsPacket& packet);
   void drop_last(int pid, std::size_t count);
   void append(Bytes& media, ByteView packets, std::int64_t shift);
 
   Stamps stamps_;
   std::int64_t shift_ = 0;  // For this input's timestamps.
+  ProgramTables tables_;
+  std::map<int, SectionReader> cues_;  // By PID.
   std::deque<Segment> held_;
   // By PID: how many packets of this input are out. While that is negative, they are left out.
   std::map<int, std::int64_t> written_;
