@@ -80,6 +80,20 @@ TEST_F(Pieces, TheRungChangesOnlyAtALaterSwitchPoint) {
   EXPECT_EQ(std::get<Played>(events[2]).switched.value().from, 2);
 }
 
+TEST_F(Pieces, ARungWhoseSerialsAreFarAheadIsNoNewRun) {
+  const auto picture = [&](SegmentId id, Rung rung) {
+    Bytes media{0x47, 0x41, 0, 0x10, 0, 0, 1, 0xe0, 0, 0, 0x80, 0x80, 5, 0x21, 0, 1, std::uint8_t(id),
+                1,    rung};
+    media.resize(50 * 188);
+    packer.add(now, {.id = id, .born = EventTime{id * 33ms}, .keyframe = true}, {media.size(), media, true});
+    return next(rung);
+  };
+  RepeatFilter filter;
+  filter.note_played(picture(5000, 2));
+  serial += 1000;
+  EXPECT_FALSE(filter.repeats(picture(5001, 1)));
+}
+
 TEST_F(Pieces, GivingUpPiecesWhoseNumbersAreUnknownDoesNotProlongASilence) {
   add(100, 50, true);
   const Body body = next();

@@ -44,7 +44,9 @@ bool RepeatFilter::Picture::looks_like(const Picture& other) const {
 }
 
 void RepeatFilter::note_played(const Body& segment) {
+  if (std::exchange(rung_, segment.rung()) != segment.rung()) shown_.clear();
   id_ = segment.header().id;
+  if (rung_ != kWholeStream) last_number_ = segment.index().end() - 1;
   born_ = segment.born();
   refused_ = false;
   follower_.reset();
@@ -83,6 +85,10 @@ bool RepeatFilter::is_repeat(const Body& segment) const {
 bool RepeatFilter::begins_run(const Body& segment) const {
   if (!id_) return false;
   const Duration later = std::max<Duration>(segment.born() - born_, 0s);
+  if (segment.rung() != rung_) {
+    const SegmentId last = rung_ == kWholeStream ? *id_ : last_number_;
+    return segment.index().first - last > kLargestBurst + later / 1ms;
+  }
   return is_new_term(*id_, segment.header().id) ||
          (!shown_.empty() && segment.header().id - *id_ > kLargestBurst + later / kLeastSpacing);
 }

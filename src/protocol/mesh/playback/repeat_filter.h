@@ -35,6 +35,8 @@ class RepeatFilter {
 
   // Of the last segment that was played.
   std::optional<SegmentId> id_;
+  Rung rung_ = kWholeStream;
+  SegmentId last_number_ = 0;  // In a ladder `id_` is a serial, which means nothing in another rung.
   EventTime born_;
   std::deque<Picture> shown_;
   std::deque<std::size_t> digests_;    // Of the last few.
