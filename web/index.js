@@ -15,7 +15,6 @@ const FRESH_ANSWER_MS = 4000; // An answer of the site's that comes sooner after
 const LAST_VIDEO_MS = 6000; // A viewer that joins sooner after the end would play its last seconds again.
 const RETRY_MS = 1000; // After a viewer has broken, as when its files could not be fetched.
 const HLS_AFTER_MS = 5000; // For the verified ways to be tried, and between two tries of HLS.
-const EDGE_DELAY_MS = 1200; // Behind edges, a viewer keeps enough in hand to notice that one has died, and to reach the next.
 
 const link = parseLink(location.hash);
 const relays = link?.options.getAll("relay") ?? [];
@@ -66,10 +65,9 @@ function uploadLimit() {
 function joinMesh() {
   const waitingSince = window.peer ? Date.now() : performance.timeOrigin;
   const [shard] = supply.trackers;
-  const leastDelayMs = shard || screen.event.edges?.length ? EDGE_DELAY_MS : 0;
   // The link's `events` logs each segment. Off, since only tests and benchmarks read that. There is no gain to measure,
   // and no journal entry.
-  const own = new Peer(link, { maxUploadKbps: uploadLimit(), linkSecret: seat?.linkSecret, waitingSince, shard, leastDelayMs, logEvents: link.options.has("events") });
+  const own = new Peer(link, { maxUploadKbps: uploadLimit(), linkSecret: seat?.linkSecret, waitingSince, shard, logEvents: link.options.has("events") });
   window.peer = peer = own;
   own.addEventListener("status", () => {
     if (peer !== own) return;

@@ -81,7 +81,7 @@ export class Screen {
 
   #showFigures(status) {
     const live = this.state === "live";
-    const fromMesh = live && !status.fromEdge;
+    const fromMesh = live && !status.fromEdge && !status.playsStreamed;
     const cap = status.max_upload_kbps;
     const sent = `${(status.sent_bytes / 1e6).toFixed(0)} MB so far`;
     show({

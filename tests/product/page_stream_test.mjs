@@ -153,6 +153,29 @@ story("a new origin whose input is 2 s late shows no moment twice", async (world
   assert.deepEqual(pictures.flatMap((picture, i) => (i > 0 && picture !== pictures[i - 1] + 1 ? [pictures[i - 1], picture] : [])), [2609, 2625]);
 });
 
+for (const [name, firstPicture, shiftMs, breaks] of [["the very next picture", 2610, 0, 0], ["that picture under other timestamps", 2610, -90_000, 0], ["a picture missing", 2611, 0, 1]]) {
+  story(`a failover between keyframes with ${name} makes ${breaks} breaks`, async (world) => {
+    const media = (picture, ms) => new Remuxer().frame({ kind: "picture", pts: ms, dts: ms, data: Buffer.from(`picture ${picture}`) });
+    const late = (id) => (id < firstPicture ? Buffer.of() : frame(4, signedSegment(1e8 + id, { media: media(id, id * FRAME_MS + shiftMs), bornMs: id * FRAME_MS })));
+    world.edges.a.segment = (id) => (id < 2610 ? frame(4, signedSegment(id, { media: media(id, id * FRAME_MS) })) : late(id));
+    world.open("a");
+    await world.run(9000);
+    const pictures = world.played.map(({ text }) => Number(text.split("picture ")[1]));
+    assert.deepEqual([world.breaks, pictures[pictures.indexOf(2609) + 1]], [breaks, breaks ? 2625 : 2610]);
+  });
+}
+
+story("a viewer that plays only what the stream gives it does not close that stream", async (world) => {
+  const { step } = world.viewer;
+  let taken = 0;
+  Object.assign(world.viewer, { takeWhole: () => ++taken, step: (now) => (step.call(world.viewer, now), (world.viewer.status.playsStreamed = true)) });
+  world.open("a");
+  await world.run(1000);
+  world.viewer.playAt(800);
+  await world.run(10_000);
+  assert.deepEqual([world.edges.a.streams.size, taken >= world.played.length], [1, true]);
+});
+
 story("an event with a fixed delay is not shown more than 1.5 s early", async (world) => {
   world.edges.a.segment = (id) => Buffer.concat([json(3, { delay_ms: 4000 }), frame(4, signedSegment(id))]);
   world.open("a");

@@ -5,18 +5,21 @@ import { setImmediate as settle } from "node:timers/promises";
 import { Supply } from "../../web/stream/supply.js";
 
 export const FRAME_MS = 40;
-const [STEP_MS, GOP, EPOCH_MS] = [5, 25, 1.8e12];
+export const GOP = 25;
+const [STEP_MS, EPOCH_MS] = [5, 1.8e12];
 const { publicKey, privateKey } = generateKeyPairSync("ed25519");
 const sha256 = (bytes) => createHash("sha256").update(bytes).digest();
-const le = (value, bytes) => Buffer.from(new BigUint64Array([BigInt(value)]).buffer, 0, bytes);
+export const le = (value, bytes) => Buffer.from(new BigUint64Array([BigInt(value)]).buffer, 0, bytes);
 export const frame = (type, payload) => Buffer.concat([le(type, 1), le(payload.length, 3), payload]);
 export const json = (type, value) => frame(type, Buffer.from(JSON.stringify(value)));
 
-export function signedSegment(id, { media = Buffer.from(`frame ${id}`), bornMs = id * FRAME_MS } = {}) {
+export const clock = (now) => frame(1, le((EPOCH_MS + now - 40) * 1000, 8));
+
+export function signedSegment(id, { media = Buffer.from(`frame ${id}`), bornMs = id * FRAME_MS, rung = [], last = id } = {}) {
   const birth = le((EPOCH_MS + bornMs) * 1000, 8);
   const body = Buffer.concat([le(id, 6), le(media.length, 2), le(0, 2), le(id % GOP ? 0 : 0x80, 1), birth, le(0, 4), media, le(0, 3)]);
   const context = Buffer.from(media.length ? "segment" : "end");
-  return Buffer.concat([body, sign(null, sha256(Buffer.concat([le(context.length, 4), context, le(id, 6), birth, sha256(body)])), privateKey)]);
+  return Buffer.concat([body, sign(null, sha256(Buffer.concat([le(context.length, 4), context, le(last, 6), birth, sha256(Buffer.concat([body, Buffer.from(rung)]))])), privateKey)]);
 }
 
 export class Edge {
@@ -57,7 +60,7 @@ export class Edge {
     for (const stream of this.streams) {
       if (this.state === "down") this.streams.delete(stream) && stream.body.error(new TypeError("reset"));
       if (typeof this.state === "string" && this.state !== "up") continue;
-      if (now >= stream.clockAt) stream.body.enqueue(frame(1, le((EPOCH_MS + now - 40) * 1000, 8)));
+      if (now >= stream.clockAt) stream.body.enqueue(clock(now));
       if (now >= stream.clockAt) stream.clockAt = now + 250;
       while (stream.next <= this.#newest) stream.body.enqueue(this.segment(stream.next++));
     }
@@ -67,8 +70,15 @@ export class Edge {
 export class Viewer extends EventTarget {
   status = { state: "joining" };
   opened = 0;
+  media = (id) => Buffer.from(`frame ${id}`);
   #video;
   #next = null;
+
+  takeWhole() {}
+
+  setLeastDelay(ms) {
+    this.leastDelayMs = ms;
+  }
 
   /** With null it is cut off. */
   playAt(delayMs) {
@@ -91,7 +101,7 @@ export class Viewer extends EventTarget {
     this.status = { state: "live", connected: true, neighbors: 3, unheardMs: 0 };
     for (this.#next ??= due - (due % GOP); this.#next <= due; ++this.#next) {
       const id = this.#next;
-      this.#video.enqueue(Object.assign(Buffer.from(`frame ${id}`), { id: BigInt(id), keyframe: id % GOP === 0, sentMs: now + 777, ageMs: now - id * FRAME_MS }));
+      this.#video.enqueue(Object.assign(this.media(id), { id: BigInt(id), keyframe: id % GOP === 0, sentMs: now + 777, ageMs: now - id * FRAME_MS }));
     }
   }
 }

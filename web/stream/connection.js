@@ -17,6 +17,7 @@ import { clockMs, FRAME, FrameSplitter, ladderIn, verifiedSegments } from "./for
  * @property {(ladder: Ladder) => void} onLadder
  * @property {(rung: number, kbps: number) => void} onBandwidth That rung has filled the downlink.
  * @property {(leave: Refusal) => void} onLeave
+ * @property {(rung: number, whole: Uint8Array) => void} onSigned A verified segment or piece, as it came.
  * @property {(segment: Segment) => void} onSegment
  */
 
@@ -86,13 +87,13 @@ export class Connection {
     const [body, splitter] = [answer.body.getReader(), new FrameSplitter()];
     if (!answer.ok) return refusalIn(body);
     for (let chunk; (chunk = (await body.read()).value); ) {
-      const kbps = this.#downlink.noteBytes(uptime(), chunk.length);
       for (const frame of splitter.push(chunk)) {
         if (frame.type !== FRAME.segment && frame.type !== FRAME.piece) this.#take(frame.type, frame.payload);
         else if (!(await this.#takeSegments(frame))) return { reason: "forged" };
       }
       if (this.leaving?.reason === "ticket") break;
       if (this.heardAt > -Infinity) this.#hear();
+      const kbps = this.#downlink.noteBytes(uptime(), chunk.length);
       if (kbps !== null) this.#listener.onBandwidth(this.rung, kbps);
     }
     return this.leaving ?? { reason: "lost" };
@@ -133,6 +134,7 @@ export class Connection {
       [this.videoAt, this.rung] = [uptime(), segment.rung];
       this.#listener.onSegment({ ...segment, bornAt });
     }
+    if (segments) this.#listener.onSigned(segments[0].rung, frame.payload.subarray(segments[0].rung ? 1 : 0));
     return segments !== null;
   }
 }

@@ -13,6 +13,7 @@ import { verifierFor } from "./verifier.js";
  * @property {(segment: Segment) => void} onSegment
  * @property {import("./connection.js").Listener["onLadder"]} onLadder
  * @property {import("./connection.js").Listener["onBandwidth"]} onBandwidth
+ * @property {import("./connection.js").Listener["onSigned"]} onSigned
  * @property {() => void} onChange An edge has refused or failed.
  */
 
@@ -140,6 +141,7 @@ export class EdgeStream {
         [this.trackers, this.delayMs] = [matching(trackers, /^[\da-f.:[\]]+:\d+$/i).slice(0, 16), Number(delay_ms) || 0];
         this.add(edges);
       },
+      onSigned: this.#owner.onSigned,
       onLadder: this.#owner.onLadder,
       onBandwidth: this.#owner.onBandwidth,
       onLeave: ({ edges }) => this.add(edges),

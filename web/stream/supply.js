@@ -4,12 +4,12 @@
 import { uptime } from "../time.js";
 import { EdgeStream } from "./edge_stream.js";
 import { AUDIO_RUNG, RungChoice } from "./rung_choice.js";
-import { Splicer } from "./splicer.js";
+import { Splicer, STREAM_DELAY_MS } from "./splicer.js";
 
 /**
- * @typedef {{state: string, connected?: boolean, unheardMs?: number, neighbors?: number, rungs?: {name: string, height: number}[]}} Status A viewer's, as peer.js has it.
+ * @typedef {{state: string, connected?: boolean, playsStreamed?: boolean, unheardMs?: number, neighbors?: number, rungs?: {name: string, height: number}[]}} Status A viewer's, as peer.js has it.
  * @typedef {Uint8Array & {id: bigint, keyframe: boolean, rung?: number, audioOnly?: boolean, ageMs: number, sentMs: number}} Labeled
- * @typedef {EventTarget & {openVideo(): ReadableStream<Labeled>, status: Status}} Peer
+ * @typedef {EventTarget & {openVideo(): ReadableStream<Labeled>, takeWhole(rung: number, whole: Uint8Array): void, setLeastDelay(ms: number): void, status: Status}} Peer
  */
 
 const MESH_AFTER_MS = 1200; // At the latest, if no picture has come from an edge.
@@ -39,6 +39,7 @@ export class Supply {
   #meshConnectedAt = uptime();
   #patienceMs = PATIENCE_MS.least + Math.random() * PATIENCE_MS.spread;
   #meshCarries = false;
+  #eventHasEdges = false;
 
   /**
    * @param {{id: string, channel: number[], options: URLSearchParams}} link
@@ -61,6 +62,7 @@ export class Supply {
         this.#splicer.fixedDelayMs = this.#stream.delayMs;
         this.#splicer.fromEdge({ ...segment, audioOnly: this.#nameOf(segment.rung) === AUDIO_RUNG });
       },
+      onSigned: (rung, whole) => this.#peer?.takeWhole(rung, whole),
       onLadder: ({ rungs, base }) => Object.assign(this.#choice, { rungs, base }),
       onBandwidth: (rung, kbps) => {
         if (this.#choice.noteBandwidth(uptime(), rung, kbps)) this.#hurries = true;
@@ -109,6 +111,7 @@ export class Supply {
 
   /** @param {unknown} edges */
   addEdges(edges) {
+    this.#eventHasEdges ||= Array.isArray(edges) && edges.length > 0;
     this.#stream.add(edges);
   }
 
@@ -129,10 +132,10 @@ export class Supply {
   steer(mesh) {
     const now = uptime();
     if (mesh.state === "live") this.#meshLiveAt = now;
-    if (mesh.state !== "live" || this.#isCutOff(mesh)) this.#meshDownAt = now;
+    if (mesh.state !== "live" || mesh.playsStreamed || this.#isCutOff(mesh)) this.#meshDownAt = now;
     if (mesh.connected) this.#meshConnectedAt = now;
     if (this.isServed ? now - this.#meshDownAt > PROVEN_MS && this.#splicer.meshSuffices : this.#meshDownAt < now) this.#meshCarries = true;
-    if (this.#meshCarries) this.#choice.capAt(now, this.#splicer.rung); // The viewer may have chosen its rung for the downlink.
+    if (this.#meshCarries) this.#prepareReturn(now);
     if (this.#isCutOff(mesh) || now - this.#meshLiveAt > this.#patienceMs) this.#meshCarries = false;
     if (this.#meshCarries || mesh.state === "refused") this.#stream.close();
     else this.#stream.open(2); // The first edge's death may be what has cut the mesh off.
@@ -144,6 +147,12 @@ export class Supply {
     ++this.#turn;
     this.#stream.close();
     this.#splicer.close();
+  }
+
+  /** @param {number} now */
+  #prepareReturn(now) {
+    this.#choice.capAt(now, this.#splicer.rung); // The viewer may have chosen its rung for the downlink.
+    if (this.#eventHasEdges || this.trackers.length > 0) this.#peer?.setLeastDelay(STREAM_DELAY_MS);
   }
 
   /** @param {number} rung */

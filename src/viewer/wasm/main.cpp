@@ -5,6 +5,7 @@
 #include "protocol/mesh/viewer.h"
 #include "protocol/webrtc/switchboard.h"
 #include "viewer/player/showing.h"
+#include "viewer/wasm/stream_backing.h"
 
 #define FROM_WORKER(name) extern "C" __attribute__((import_module("worker"), import_name(#name)))
 #define TO_WORKER(name) extern "C" __attribute__((export_name(#name)))
@@ -19,7 +20,7 @@ FROM_WORKER(buffered) std::size_t worker_buffered(int connection);
 FROM_WORKER(fetch) void worker_fetch(int request, const char* path, std::size_t size);
 FROM_WORKER(video) void worker_video(int stream, const std::uint8_t* media, std::size_t size);
 FROM_WORKER(videoEnd) void worker_video_end(int stream);
-FROM_WORKER(status) void worker_status(const char* json, std::size_t size);
+FROM_WORKER(status) void worker_status(const char* json, std::size_t size, bool plays_streamed);
 FROM_WORKER(event) void worker_event(const char* json, std::size_t size);
 
 // There is one thread, and it never exits.
@@ -115,13 +116,15 @@ class Peer {
       viewer_.handle_datagram(now, {.from = *from, .bytes = message, .arrived = now});
   }
 
+  void handle_whole(Rung rung, ByteView whole) { stream_.take(read_clock(), rung, whole); }
+  void set_least_delay(Duration least) { stream_.set_least_delay(least); }
   void handle_answer(int request, ByteView body) { net_->handle_answer(read_clock(), request, body); }
 
   // Returns how long it can wait for the next turn, or nothing once the viewer has finished.
   std::optional<Duration> turn() {
     const Instant now = read_clock();
     if (now >= viewer_.next_wakeup()) viewer_.handle_wakeup(now);
-    if (net_) fetch(now);
+    net_ ? fetch(now) : viewer_.set_backing(stream_.backing(now));
     transmit(now);
     while (auto event = viewer_.poll_event()) show(now, std::move(*event));
     if (now >= next_tend_) tend(now);
@@ -175,10 +178,11 @@ class Peer {
   void tell_status(Instant now) {
     next_status_ = now + kStatusInterval;
     const std::string status = showing_.status_json(now);
-    worker_status(status.data(), status.size());
+    worker_status(status.data(), status.size(), stream_.is_played(now));
   }
 
   Viewer viewer_;
+  StreamBacking stream_{viewer_};
   std::optional<safety::Client> net_;
   WorkerConnections connections_;
   browser::Switchboard switchboard_;
@@ -212,10 +216,8 @@ TO_WORKER(addTracker) bool add_tracker(std::size_t size) {
 
 // The input is the channel id, a seed, the link key's secret and any ticket.
 TO_WORKER(start)
-void start(std::size_t size, int max_upload_kbps, bool has_net, bool logs_events, double waited_ms,
-           double least_delay_ms) {
+void start(std::size_t size, int max_upload_kbps, bool has_net, bool logs_events, double waited_ms) {
   ViewerConfig config{.trackers = trackers};
-  config.least_delay = from_ms(least_delay_ms);
   config.most_delay = Showing::kMostDelay;
   config.startup = from_ms(waited_ms);
   config.held_back = [](const Address& to) { return peer->switchboard().held_back(to); };
@@ -239,6 +241,11 @@ TO_WORKER(handleMessage) void handle_message(std::size_t size, int id) {
 TO_WORKER(handleAnswer) void handle_answer(std::size_t size, int request) {
   peer->handle_answer(request, ByteView{input}.first(size));
 }
+// The input is a signed segment or piece from the page's HTTP stream.
+TO_WORKER(handleWhole) void handle_whole(std::size_t size, Rung rung) {
+  peer->handle_whole(rung, ByteView{input}.first(size));
+}
+TO_WORKER(setLeastDelay) void set_least_delay(double ms) { peer->set_least_delay(from_ms(ms)); }
 TO_WORKER(handleOffer) void handle_offer(std::size_t size, int id) {
   peer->switchboard().handle_offer(read_clock(), ConnectionId{id}, input_text(size));
 }
