@@ -115,7 +115,7 @@ export class EdgeStream {
 
   /** @type {(site: string, edge: Edge) => Promise<void>} */
   async #connect(site, edge) {
-    const url = `${site}stream/${this.#channel.id}?${new URLSearchParams(this.#owner.query())}`;
+    const url = `${site}stream/${this.#channel.id}?${Object.entries(this.#owner.query()).map(([name, value]) => `${name}=${encodeURIComponent(value)}`).join("&")}`;
     const connection = (edge.connection = new Connection(url, verifierFor(Uint8Array.from(this.#channel.channel)), this.#listenerFor(edge)));
     const { reason = "lost", retry_ms, edges } = await connection.ended;
     if (edge.connection !== connection) return;
