@@ -7,6 +7,7 @@
 #include "cli/web.h"
 #include "edge/credential_text.h"
 #include "edge/edge_vitals.h"
+#include "edge/revocations.h"
 #include "host/event_link.h"
 #include "origin/archive/key_file.h"
 
@@ -34,6 +35,8 @@ struct CredentialFlags {
   Path key_file;
   std::string name;
   double valid_hours = 24 * 30;
+  bool revokes = false;
+  Path data;
 };
 
 Result<> check_credential(EdgeFlags& flags) {
@@ -99,6 +102,14 @@ Result<> print_credential(const CredentialFlags& flags, const EventKey& event) {
       });
 }
 
+Result<> withdraw_credential(const CredentialFlags& flags) {
+  return (flags.data.empty() ? servers_data() : flags.data).and_then([&](const Path& data) {
+    return revoke_edge(data, flags.name).map([&] {
+      inform(fmt::format("revoked {} for the origin in {}", flags.name, data.string()));
+    });
+  });
+}
+
 }  // namespace
 
 void add_edge_command(CLI::App& app) {
@@ -145,7 +156,16 @@ void add_edge_credential_command(CLI::App& app) {
       ->type_name("HOURS")
       ->transform(decimal(0, 1e6))
       ->capture_default_str();
+  auto* revoke =
+      command.add_flag("--revoke", flags->revokes,
+                       "Withdraw the credential of this name, also from an origin that is running");
+  command
+      .add_option("--data", flags->data,
+                  "With --revoke: the origin's folder; by default the one that broadcast uses")
+      ->type_name("DIR")
+      ->needs(revoke);
   set_action(command, [flags] {
+    if (flags->revokes) return withdraw_credential(*flags);
     return servers_key(flags->key_file).and_then(read_key_file).and_then([&](const EventKey& event) {
       return print_credential(*flags, event);
     });

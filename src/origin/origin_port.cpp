@@ -1,5 +1,6 @@
 #include "origin/origin_port.h"
 
+#include "edge/revocations.h"
 #include "edge/run_tracker.h"
 
 namespace mixcast {
@@ -19,7 +20,9 @@ std::unique_ptr<SharedPort> share_port(Origin& origin, const AnnouncerConfig& ev
 }  // namespace
 
 OriginPort::OriginPort(Origin& origin, const OriginOptions& options, const OriginConfig& config)
-    : options_(options),
+    : origin_(origin),
+      revoked_by_flag_(config.event.revoked_edges),
+      options_(options),
       budget_(std::make_shared<AnswerBudget>(config.uplink)),
       shared_port_(share_port(origin, config.event, options.own_tracker, budget_)),
       tunnels_(shared_port_ ? std::make_unique<OriginTunnels>(*shared_port_, config.event.key.channel,
@@ -42,12 +45,27 @@ void OriginPort::take_visits() {
 }
 
 void OriginPort::review(Instant now, EventTime wall_clock, const OriginStats& stats) {
+  follow_revocations();
   budget_->review(stats.bytes_sent);
   if (!shared_port_) return;
   tracker()->set_wall_clock(now, wall_clock);
   if (options_.on_own_tracker) options_.on_own_tracker(*tracker());
   tunnels_->set_stream_rate(stats.stream_rate);
   if (options_.on_tunnels) options_.on_tunnels(tunnels_->is_full());
+}
+
+void OriginPort::follow_revocations() {
+  auto names = read_revocations(options_.data);
+  std::vector<std::uint64_t> tags = revoked_by_flag_;
+  for (const std::string& name : names.value_or(std::vector<std::string>{}))
+    tags.push_back(tracking::tag_of_edge(real_crypto(), name));
+  if (tags.size() > tracking::kMaxRevokedEdges) {
+    names = fail("only the first {} take effect", tracking::kMaxRevokedEdges);
+    tags.resize(tracking::kMaxRevokedEdges);
+  }
+  if (!names && std::exchange(complaint_, names.error()) != names.error())
+    warn("revoked edges: " + complaint_);
+  origin_.set_revoked_edges(std::move(tags));
 }
 
 }  // namespace mixcast

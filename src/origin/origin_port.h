@@ -23,6 +23,11 @@ class OriginPort {
   void review(Instant now, EventTime wall_clock, const OriginStats& stats);
 
  private:
+  void follow_revocations();
+
+  Origin& origin_;
+  std::vector<std::uint64_t> revoked_by_flag_;
+  std::string complaint_;  // The last one about the file of revocations.
   const OriginOptions& options_;
   std::shared_ptr<AnswerBudget> budget_;
   std::unique_ptr<SharedPort> shared_port_;

@@ -82,6 +82,25 @@ test("an edge lets in only those with a ticket, and a revoked one nobody", () =>
     assert.equal(stranger.of("decoded").length, 0);
   }));
 
+test("viewers move to an edge that comes later, and leave it when it is revoked", () =>
+  Show.of(async (show) => {
+    const origin = await startShow(show, "--delay-ms", DELAY_MS);
+    const viewers = Array.from({ length: 4 }, (_, i) => startViewer(show, `viewer-${i}`));
+    await until("all play", () => viewers.every((viewer) => viewer.of("played").length > 30));
+    const edge = await startEdge(show, "late");
+    await until("all have moved", async () => (await edge.metric("viewers")) === 4);
+    await credentialFor(show, "late", "--revoke", "--data", show.data);
+    await edge.says(/has revoked the credential/);
+    assert.equal(await edge.exited, 1);
+
+    await sleep(DELAY_MS + 1000);
+    const end = Date.now();
+    await show.endEvent();
+    for (const { program } of viewers) assert.equal(await program.exited, 0);
+    for (const viewer of viewers) assertPromisesTo(viewer, origin, DELAY_MS, end);
+    assert.deepEqual(viewers.flatMap((viewer) => viewer.of("skipped")), []);
+  }));
+
 test("one ticket serves one viewer, across shards, edges and web servers", () =>
   Show.of(async (show) => {
     await startShow(show, "--tickets");

@@ -40,7 +40,8 @@ Coordinator::Plan Coordinator::update(Instant now, const Survey& survey) {
   Plan plan{.conditions = {.event = event,
                            .wall_clock = survey.wall_clock,
                            .spare = Rate::kbps((beside_udp - http_.kbps) / config_.shards),
-                           .elsewhere = registration_.neighboring_shards()},
+                           .elsewhere = registration_.neighboring_shards(),
+                           .edge_list = registration_.edge_list()},
             .stream_bandwidth = Rate::kbps(std::min(beside_udp, by_cpu))};
   for (std::size_t i = 0; i < report_.rooms.size(); ++i) {
     if (report_.rooms[i] > 0) plan.open_shards.push_back(tracking::shard_at(report_.first_shard, i));

@@ -26,12 +26,18 @@ bool Registration::handle_datagram(const Datagram& datagram) {
   const auto session = std::ranges::find(sessions_, datagram.from, &Session::tracker);
   if (!is_tracker_datagram(datagram.bytes) || session == sessions_.end()) return false;
   const std::optional<Message> message = decode(channel_, datagram.bytes);
+  if (const auto* list = message ? std::get_if<EdgeList>(&*message) : nullptr) {
+    if (list->issued > edge_list_.issued && is_authentic(crypto_, channel_, *list)) edge_list_ = *list;
+    return true;
+  }
   const auto* answer = message ? std::get_if<EdgeAnswer>(&*message) : nullptr;
   if (answer == nullptr || answer->token != session->token) return false;
   session->cookie = answer->cookie;
   if (!seen_as_ || seen_as_->is_private() || seen_as_->is_loopback()) seen_as_ = answer->seen_as;
   if (answer->standing != EdgeStanding::kUnproven) standing_ = answer->standing;
-  if (answer->standing == EdgeStanding::kListed) neighbors_ = answer->neighbors;
+  if (answer->standing != EdgeStanding::kListed) return true;
+  neighbors_ = answer->neighbors;
+  viewers_ = answer->viewers;
   return true;
 }
 
@@ -41,6 +47,7 @@ std::optional<Transmit> Registration::poll_transmit(Instant now, ByteSpan buffer
   session->due = now + kEdgeReportPeriod;
   report_.token = session->token;
   report_.serial = ++serial_;
+  report_.list_issued = edge_list_.issued;
   report_.cookie = session->cookie;
   report_.certificate = certificate_;
   return Transmit{.to = session->tracker,

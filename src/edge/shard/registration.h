@@ -23,6 +23,9 @@ class Registration {
   [[nodiscard]] tracking::EdgeStanding standing() const { return standing_; }
   [[nodiscard]] const std::optional<Address>& seen_as() const { return seen_as_; }
   [[nodiscard]] const std::vector<tracking::EdgeContact>& neighbors() const { return neighbors_; }
+  [[nodiscard]] const tracking::EdgeList& edge_list() const { return edge_list_; }
+  // Of the whole event.
+  [[nodiscard]] int viewers() const { return viewers_; }
   [[nodiscard]] std::vector<Address> neighboring_shards() const;
 
  private:
@@ -43,6 +46,8 @@ class Registration {
   tracking::EdgeStanding standing_ = tracking::EdgeStanding::kUnproven;
   std::optional<Address> seen_as_;
   std::vector<tracking::EdgeContact> neighbors_;
+  tracking::EdgeList edge_list_;
+  int viewers_ = 0;
 };
 
 }  // namespace mixcast

@@ -29,6 +29,7 @@ void Shard::update(Instant now, const ShardConditions& conditions) {
     tracker_.follow(now, *conditions.event);
     steer(now, conditions.event->level);
   }
+  tracker_.set_edge_list(conditions.edge_list);
   tracker_.set_room(leave_at_ == kNever ? room(now, conditions) : 0, conditions.elsewhere);
 }
 

@@ -22,6 +22,7 @@ struct ShardConditions {
   double busy = 0;                 // The share of the time in which the shard's thread has not slept.
   Rate spare;                      // Its part of what the edge's uplink has left.
   std::vector<Address> elsewhere;  // Shards of other edges that have room.
+  tracking::EdgeList edge_list;
 };
 
 struct ShardStats {

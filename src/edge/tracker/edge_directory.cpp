@@ -66,7 +66,9 @@ int EdgeDirectory::Entry::room(Instant now) const {
 }
 
 void EdgeDirectory::set_revoked(const std::vector<std::uint64_t>& tags) {
-  if (std::exchange(revoked_, tags) == tags) return;
+  const std::size_t known = revoked_.size();
+  revoked_.insert(tags.begin(), tags.end());
+  if (revoked_.size() == known) return;
   std::erase_if(edges_, [&](const auto& edge) {
     return std::ranges::count(tags, tag_of_edge(crypto_, edge.first)) > 0;
   });
@@ -80,7 +82,7 @@ EdgeStanding EdgeDirectory::hear(Instant now, const Event& event, const Address&
   if (!familiar && !verifications_.take(now, from)) return EdgeStanding::kUnproven;
   if (!is_authentic(crypto_, channel_, held)) return EdgeStanding::kForged;
   if (event.wall_clock >= certificate.expires) return EdgeStanding::kExpired;
-  if (std::ranges::count(revoked_, tag_of_edge(crypto_, certificate.name)) > 0) return EdgeStanding::kRevoked;
+  if (revoked_.contains(tag_of_edge(crypto_, certificate.name))) return EdgeStanding::kRevoked;
   if (known != edges_.end() && !familiar && now - known->second.heard <= kSilence)
     return EdgeStanding::kNameInUse;
   if (familiar && held.report.token == known->second.report.token &&
@@ -112,6 +114,27 @@ std::optional<Address> EdgeDirectory::take_place(Instant now) {
   const std::size_t shard = draw_shard(now, *chosen);
   --chosen->report.rooms[shard];
   return shard_at(chosen->report.first_shard, shard);
+}
+
+std::vector<Address> EdgeDirectory::draw_others(Instant now, const Address& shard) {
+  std::vector<Address> others;
+  for (const auto& [name, entry] : edges_) {
+    const Address& first = entry.report.first_shard;
+    const bool has_shard = shard >= first && shard < shard_at(first, entry.report.rooms.size());
+    if (has_shard || entry.room(now) == 0) continue;
+    others.push_back(shard_at(first, draw_shard(now, entry)));
+    std::swap(others.back(), others[random_.below(others.size())]);
+  }
+  others.resize(std::min(others.size(), kMaxOtherShards));
+  return others;
+}
+
+std::vector<std::uint64_t> EdgeDirectory::hosts() const {
+  std::set<std::uint64_t> hosts;
+  for (const auto& [name, entry] : edges_) {
+    if (hosts.size() < kMaxEdgeHosts) hosts.insert(tag_of_host(crypto_, entry.report.first_shard));
+  }
+  return {hosts.begin(), hosts.end()};
 }
 
 std::vector<EdgeContact> EdgeDirectory::neighbors_of(Instant now, const std::string& name) const {

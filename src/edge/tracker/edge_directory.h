@@ -29,6 +29,7 @@ class EdgeDirectory {
   EdgeDirectory(const Crypto& crypto, const ChannelId& channel, Random random)
       : crypto_(crypto), channel_(channel), random_(random) {}
 
+  // For good, so that a revocation outlasts a takeover by an origin that was not told of it.
   void set_revoked(const std::vector<std::uint64_t>& tags);
   // From a proven address.
   [[nodiscard]] EdgeStanding hear(Instant now, const Event& event, const Address& from,
@@ -37,6 +38,9 @@ class EdgeDirectory {
 
   // A shard for a joiner, drawn by how much room each has.
   [[nodiscard]] std::optional<Address> take_place(Instant now);
+  // A shard with room at each of some other edges than that shard's.
+  [[nodiscard]] std::vector<Address> draw_others(Instant now, const Address& shard);
+  [[nodiscard]] std::vector<std::uint64_t> hosts() const;
   // A few edges with room, the same for as long as those have any.
   [[nodiscard]] std::vector<EdgeContact> neighbors_of(Instant now, const std::string& name) const;
   [[nodiscard]] bool is_feeder(PeerId peer) const;
@@ -59,7 +63,7 @@ class EdgeDirectory {
   ChannelId channel_;
   Random random_;
   std::map<std::string, Entry> edges_;  // By name.
-  std::vector<std::uint64_t> revoked_;
+  std::set<std::uint64_t> revoked_;
   FairRate verifications_{1000};
 };
 

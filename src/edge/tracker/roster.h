@@ -23,6 +23,7 @@ struct Member {
   Presence presence;
   Instant overdue;  // It is not offered after this, and forgotten at `expires`.
   Instant expires;
+  Instant shown_edge_list = kLongAgo;
   Instant last_batch = kLongAgo;  // When it last got candidates.
   int offers_left = 0;            // Until it counts as full, or reports again.
   Ledger::Voter voter;

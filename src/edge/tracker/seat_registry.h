@@ -12,7 +12,7 @@ inline constexpr Duration kSeatRenewal = 8s;
 inline constexpr Duration kSeatLease = 20s;
 
 // A page may be reloaded a few times in a row, and then once a minute.
-[[nodiscard]] inline bool take_handover(Instant now, TokenBucket& handovers) {
+inline bool take_handover(Instant now, TokenBucket& handovers) {
   return handovers.take(now, 1, 1 / to_seconds(1min), 5min);
 }
 

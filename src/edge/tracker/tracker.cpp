@@ -36,7 +36,8 @@ Request bare(Request request) {
 }  // namespace
 
 Tracker::Tracker(Instant now, const Crypto& crypto, const TrackerConfig& config, const Seed& seed)
-    : config_(config),
+    : crypto_(crypto),
+      config_(config),
       random_(derive_random(crypto, seed, "tracker")),
       cookies_(crypto, crypto.derive(seed, "tracker cookies")),
       origin_(now, crypto, config.channel, config.wall_clock),
@@ -102,6 +103,8 @@ void Tracker::serve(Instant now, const Datagram& datagram, const std::optional<M
     handle_claims(now, datagram.from, std::get<SeatClaims>(*message));
   } else if (message && std::holds_alternative<SeatAnswer>(*message)) {
     door_.handle_answer(now, std::get<SeatAnswer>(*message));
+  } else if (message && std::holds_alternative<EdgeList>(*message) && !config_.shard_relay) {
+    take_edge_list(datagram.from, std::get<EdgeList>(*message));
   } else if (copy && is_sibling(copy->secret) && copy->browser.browser) {
     handle_copy(now, datagram.from, *copy);
   } else if (errand && is_sibling(errand->secret) && errand->browser.browser && !errand->message.empty()) {
@@ -201,6 +204,7 @@ void Tracker::handle_announce(Instant now, const Datagram& datagram, const Annou
   if (announce.has_tickets) status.key = desk_.public_key();
   if (accepted) status.audience = audience();
   send(now, datagram.from, status);
+  if (accepted) ask_for_edge_list(now);
 }
 
 void Tracker::handle_request(Instant now, const Address& from, const Request& request) {
@@ -337,6 +341,7 @@ void Tracker::serve_member(Instant now, const Address& from, const Request& requ
   if (is_secluded(from, request) && !request.presence.receiving)
     reply.wait = std::min<Duration>(reply.wait, 3s);
   count_report(request.presence);
+  if (config_.shard_relay) show_edge_list(now, member);
   if (from.browser) {
     Request report = bare(request);
     report.presence = member.presence;  // With what it has been granted of the safety net.

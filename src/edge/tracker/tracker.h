@@ -88,9 +88,10 @@ class Tracker final : public Node {
   void tell_latecomers() { origin_.tell_latecomers(); }
   void note_caller(const Address& guest, const Address& caller) { roster_.note_caller(guest, caller); }
 
-  // These five are for a shard, which no origin announces to.
+  // These are for a shard, which no origin announces to.
   void follow(Instant now, const EventState& event);
   void set_level(Level level, bool one_quality);
+  void set_edge_list(const tracking::EdgeList& list) { edge_list_ = list; }
   // For so many more joiners. Others are referred `elsewhere`, or else back to the link's trackers.
   void set_room(int joiners, std::vector<Address> elsewhere);
   void refer_all(Instant now);
@@ -125,6 +126,9 @@ class Tracker final : public Node {
   void handle_request(Instant now, const Address& from, const Request& request);
   void handle_statement(Instant now, const Address& from, const tracking::Statement& statement);
   void handle_edge(Instant now, const Address& from, const tracking::SignedEdgeReport& held);
+  void ask_for_edge_list(Instant now);
+  void take_edge_list(const Address& from, const tracking::EdgeList& list);
+  void show_edge_list(Instant now, tracking::Member& member);
   [[nodiscard]] bool refer(Instant now, const Address& from, const Request& request, Reply& reply);
   [[nodiscard]] std::optional<Address> draw_elsewhere();
   [[nodiscard]] tracking::Verdicts hear_origin(Instant now, const Address& from,
@@ -162,6 +166,7 @@ class Tracker final : public Node {
   void introduce(Instant now, const Address& to, std::uint32_t token, const Contact& caller);
   void send(Instant now, const Address& to, const tracking::Message& message);
 
+  const Crypto& crypto_;
   TrackerConfig config_;
   Random random_;
   tracking::CookieJar cookies_;
@@ -178,6 +183,9 @@ class Tracker final : public Node {
   tracking::Load load_;
   FairRate copies_;
   tracking::EdgeDirectory edges_;
+  tracking::EdgeList edge_list_;
+  Instant asked_for_list_ = kLongAgo;
+  TokenBucket moves_;  // Of members to edges.
   int room_ = 0;
   std::vector<Address> elsewhere_;
   tracking::Ledger::Voter shard_voter_;

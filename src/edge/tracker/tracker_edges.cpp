@@ -7,6 +7,11 @@ namespace mixcast {
 
 using namespace tracking;
 
+constexpr Duration kListPeriod = 5s;
+constexpr Duration kShowPeriod = 10s;
+// Those who watch already can wait, so they leave an edge's room to joiners.
+constexpr double kMovesPerSecond = 100;
+
 void Tracker::follow(Instant now, const EventState& event) {
   origin_.follow(now, event.beacon, event.time(now));
   if (event.secrets) desk_.set_secrets(*event.secrets);
@@ -40,22 +45,52 @@ void Tracker::handle_edge(Instant now, const Address& from, const SignedEdgeRepo
   EdgeAnswer answer{.token = held.report.token, .cookie = cookies_.issue(now, from), .seen_as = from};
   if (cookies_.check(now, from, held.report.cookie))
     answer.standing = edges_.hear(now, {origin_.wall_clock(now), published(now)}, from, held);
-  if (answer.standing == EdgeStanding::kListed)
+  if (answer.standing == EdgeStanding::kListed) {
     answer.neighbors = edges_.neighbors_of(now, held.report.certificate.name);
+    const AudienceSummary all = audience();
+    answer.viewers = all.viewers + all.http_viewers;
+  }
   send(now, from, answer);
+  if (answer.standing == EdgeStanding::kListed && held.report.list_issued < edge_list_.issued &&
+      lists(crypto_, edge_list_, held.report.first_shard))
+    send(now, from, edge_list_);
+}
+
+void Tracker::ask_for_edge_list(Instant now) {
+  if (now - asked_for_list_ < kListPeriod) return;
+  asked_for_list_ = now;
+  if (auto hosts = edges_.hosts(); !hosts.empty())
+    send(now, origin_.run()->address, EdgeHosts{origin_.run()->token, std::move(hosts)});
+}
+
+void Tracker::take_edge_list(const Address& from, const EdgeList& list) {
+  if (origin_.run() && origin_.run()->address == from && list.issued > edge_list_.issued &&
+      is_authentic(crypto_, config_.channel, list))
+    edge_list_ = list;
+}
+
+void Tracker::show_edge_list(Instant now, Member& member) {
+  if (member.shown_edge_list == kLongAgo) member.shown_edge_list = now;
+  if (edge_list_.hosts.empty() || now - member.shown_edge_list < kShowPeriod) return;
+  member.shown_edge_list = now;
+  send(now, member.address, edge_list_);
 }
 
 // Whether the viewer was sent on. The reply tells it the event, and does not take it for a member.
 bool Tracker::refer(Instant now, const Address& from, const Request& request, Reply& reply) {
-  if ((!reply.proven && !request.padded) || is_guest(from) || (roster_.find(from) && !draining_))
-    return false;
+  if ((!reply.proven && !request.padded) || is_guest(from)) return false;
+  const bool is_member = roster_.find(from) != nullptr;
   Referral referral{request.token};
   if (config_.shard_relay) {
-    if (room_ > 0 && !draining_) return false;
+    if ((is_member || room_ > 0) && !draining_) return false;
     referral.shard = draw_elsewhere();
   } else {
-    if (!request.presence.relay) referral.shard = edges_.take_place(now);
+    if (request.presence.relay || (is_member && !(reply.proven && moves_.take(now, 1, kMovesPerSecond))))
+      return false;
+    referral.shard = edges_.take_place(now);
     if (!referral.shard) return false;
+    if (!from.browser) referral.others = edges_.draw_others(now, *referral.shard);
+    if (is_member) dismiss(now, from);
   }
   reply.proven = false;
   origin_.on_air(now) ? describe_event(now, from, request, reply) : refuse(Refusal::kNoOrigin, reply);

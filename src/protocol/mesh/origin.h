@@ -102,6 +102,7 @@ class Origin final : public Node {
     return std::ranges::any_of(swarms_, [](const auto& swarm) { return swarm->neighbors().size() > 0; });
   }
   [[nodiscard]] Instant neighbor_heard() const { return table_->heard; }
+  void set_revoked_edges(std::vector<std::uint64_t> tags) { announcer_.set_revoked_edges(std::move(tags)); }
   [[nodiscard]] const Announcer& announcer() const { return announcer_; }
 
  private:

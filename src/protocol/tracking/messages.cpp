@@ -8,6 +8,7 @@ namespace {
 constexpr std::uint8_t kFirstType = 0x80;  // The others follow in the order of Message.
 constexpr std::string_view kClaimContext = "mixcast announce";
 constexpr std::string_view kReportContext = "mixcast edge report";
+constexpr std::string_view kListContext = "mixcast edge list";
 
 template <typename Io>
 void layout(Io& io, Field<Io, Cookie>& cookie) {
@@ -304,6 +305,8 @@ void layout(Io& io, Field<Io, Referral>& referral) {
   io.u32(referral.token);
   io.flags(referral.shard);
   if (referral.shard) io.address(*referral.shard);
+  io.count(referral.others, kMaxOtherShards);
+  for (auto& other : referral.others) io.address(other);
 }
 
 template <typename Io>
@@ -327,6 +330,7 @@ void layout(Io& io, Field<Io, EdgeReport>& report) {
   layout(io, report.audience.ladder);
   io.kbps(report.sending);
   io.share(report.busy);
+  io.time(report.list_issued);
 }
 
 template <typename Io>
@@ -341,6 +345,7 @@ void layout(Io& io, Field<Io, EdgeAnswer>& answer) {
   layout(io, answer.cookie);
   io.choice(answer.standing, EdgeStanding::kNameInUse);
   io.address(answer.seen_as);
+  io.u32(answer.viewers);
   io.count(answer.neighbors, kMaxEdgeNeighbors);
   for (auto& edge : answer.neighbors) {
     io.address(edge.first_shard);
@@ -351,7 +356,6 @@ void layout(Io& io, Field<Io, EdgeAnswer>& answer) {
 
 template <typename Io>
 void layout(Io& io, Field<Io, EdgeList>& list) {
-  io.u32(list.token);
   io.time(list.issued);
   io.count(list.hosts, kMaxEdgeHosts);
   for (auto& host : list.hosts) io.u64(host);
@@ -376,6 +380,13 @@ template <typename Io>
 void layout(Io& io, Field<Io, SeatAnswer>& answer) {
   io.u32(answer.token);
   io.u64(answer.refused);
+}
+
+template <typename Io>
+void layout(Io& io, Field<Io, EdgeHosts>& all) {
+  io.u32(all.token);
+  io.count(all.hosts, kMaxEdgeHosts);
+  for (auto& host : all.hosts) io.u64(host);
 }
 
 template <std::size_t kIndex = 0>
@@ -431,6 +442,28 @@ SignedClaim sign_claim(const Crypto& crypto, const EventKey& key, const Claim& c
 bool is_authentic(const Crypto& crypto, const ChannelId& channel, const SignedClaim& held) {
   std::array<std::uint8_t, kMaxDatagram> buffer;
   return crypto.verify(channel, kClaimContext, signed_bytes(held.claim, buffer), held.signature);
+}
+
+EdgeList sign_list(const Crypto& crypto, const EventKey& key, EdgeList list) {
+  std::array<std::uint8_t, kMaxDatagram> buffer;
+  list.signature = {};
+  list.signature = crypto.sign(key, kListContext, signed_bytes(list, buffer));
+  return list;
+}
+
+bool is_authentic(const Crypto& crypto, const ChannelId& channel, EdgeList list) {
+  std::array<std::uint8_t, kMaxDatagram> buffer;
+  const Signature signature = std::exchange(list.signature, {});
+  return crypto.verify(channel, kListContext, signed_bytes(list, buffer), signature);
+}
+
+std::uint64_t tag_of_host(const Crypto& crypto, const Address& shard) {
+  const Digest digest = crypto.hash(shard.ip, {});
+  return Reader{digest}.u64();
+}
+
+bool lists(const Crypto& crypto, const EdgeList& list, const Address& shard) {
+  return std::ranges::count(list.hosts, tag_of_host(crypto, shard)) > 0;
 }
 
 Tag mac_of(const Crypto& crypto, const ticket::Secrets& secrets, SeatClaims claims) {

@@ -27,6 +27,7 @@ inline constexpr std::size_t kMaxShards = 128;
 inline constexpr std::size_t kMaxEdgeNeighbors = 4;
 inline constexpr std::size_t kMaxEdgeUrlBytes = 200;
 inline constexpr std::size_t kMaxRevokedEdges = 32;
+inline constexpr std::size_t kMaxOtherShards = 7;
 inline constexpr std::size_t kMaxEdgeHosts = 160;
 inline constexpr std::size_t kMaxSeatClaims = 64;
 inline constexpr Duration kEdgeReportPeriod = 250ms;
@@ -192,6 +193,7 @@ struct Errand {
 struct Referral {
   std::uint32_t token = 0;
   std::optional<Address> shard;
+  std::vector<Address> others;  // At other edges with room. The viewer may take whichever is nearest.
 };
 
 // An edge's sums.
@@ -207,7 +209,8 @@ struct EdgeReport {
   SegmentId newest = 0;
   AudienceSummary audience;
   Rate sending;
-  double busy = 0;  // Its busiest shard's share of a core.
+  double busy = 0;        // Its busiest shard's share of a core.
+  EventTime list_issued;  // Of the newest EdgeList that it has.
 };
 
 // Edge to each tracker, every kEdgeReportPeriod.
@@ -231,14 +234,19 @@ struct EdgeAnswer {
   EdgeStanding standing = EdgeStanding::kUnproven;
   Address seen_as;
   std::vector<EdgeContact> neighbors;  // Other edges that have room.
+  int viewers = 0;                     // Of the whole event.
 };
 
-// The hosts of the event's edges. A tracker proposes it to the origin, which dates and signs it. It then goes
-// from the tracker to each edge, and from each shard to its viewers.
-struct EdgeList {
+// Tracker to origin: the hosts of the edges that it lists.
+struct EdgeHosts {
   std::uint32_t token = 0;
-  EventTime issued;
   std::vector<std::uint64_t> hosts;  // See tag_of_host().
+};
+
+// The origin's answer. It goes on from the tracker to each edge, and from each shard to its viewers.
+struct EdgeList {
+  EventTime issued;
+  std::vector<std::uint64_t> hosts;
   Signature signature{};
 };
 
@@ -268,11 +276,13 @@ struct SeatAnswer {
 
 using Message =
     std::variant<Request, Reply, Introduce, Knock, Announce, Status, Statement, Verdicts, VersionNotice, Copy,
-                 Errand, Referral, SignedEdgeReport, EdgeAnswer, EdgeList, SeatClaims, SeatAnswer>;
+                 Errand, Referral, SignedEdgeReport, EdgeAnswer, EdgeList, SeatClaims, SeatAnswer, EdgeHosts>;
 
-// Of what comes from a host that has a tracker, these are for our tracker: an Announce, a Copy or an Errand.
+// Of what comes from a host that has a tracker, these are for our tracker: an Announce, a Copy, an Errand or
+// an EdgeList.
 constexpr bool is_for_tracker(ByteView datagram) {
-  return datagram.front() == 0x84 || datagram.front() == 0x89 || datagram.front() == 0x8a;
+  return datagram.front() == 0x84 || datagram.front() == 0x89 || datagram.front() == 0x8a ||
+         datagram.front() == 0x8e;
 }
 
 // Returns the datagram's size. `buffer` holds at least kMaxDatagram bytes.
@@ -286,6 +296,10 @@ constexpr bool is_for_tracker(ByteView datagram) {
                                            const EdgeReport& report);
 // Its certificate too.
 [[nodiscard]] bool is_authentic(const Crypto& crypto, const ChannelId& channel, const SignedEdgeReport& held);
+[[nodiscard]] EdgeList sign_list(const Crypto& crypto, const EventKey& key, EdgeList list);
+[[nodiscard]] bool is_authentic(const Crypto& crypto, const ChannelId& channel, EdgeList list);
+[[nodiscard]] std::uint64_t tag_of_host(const Crypto& crypto, const Address& shard);
+[[nodiscard]] bool lists(const Crypto& crypto, const EdgeList& list, const Address& shard);
 [[nodiscard]] Tag mac_of(const Crypto& crypto, const ticket::Secrets& secrets, SeatClaims claims);
 
 }  // namespace mixcast::tracking

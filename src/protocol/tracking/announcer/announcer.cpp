@@ -107,7 +107,11 @@ void Announcer::handle_datagram(Instant now, const Datagram& datagram) {
   const auto* introduce = message ? std::get_if<Introduce>(&*message) : nullptr;
   const auto* status = message ? std::get_if<Status>(&*message) : nullptr;
   const auto* verdicts = message ? std::get_if<Verdicts>(&*message) : nullptr;
-  if (verdicts && verdicts->token == session->matcher.token()) {
+  const auto* edges = message ? std::get_if<EdgeHosts>(&*message) : nullptr;
+  if (edges && edges->token == session->matcher.token() && beacon_ && !retired_) {
+    statements_.push(now, session->address,
+                     sign_list(*crypto_, config_.key, {event_time(now), edges->hosts}));
+  } else if (verdicts && verdicts->token == session->matcher.token()) {
     verdicts_ = *verdicts;
   } else if (introduce && introduce->token == session->matcher.token()) {
     if (introductions_.size() < kMostIntroductions) introductions_.push_back(introduce->caller);

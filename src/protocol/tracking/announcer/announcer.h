@@ -47,6 +47,7 @@ class Announcer {
   // How many more standing orders the origin could take.
   void set_spare_lanes(int count);
   void set_level(Instant now, const Level& level);
+  void set_revoked_edges(std::vector<std::uint64_t> tags) { config_.revoked_edges = std::move(tags); }
   void note_published(SegmentId id) { published_ = id; }
   // Of the runs before ours, as far as trackers and viewers have told, also since we began: the highest
   // number that was published, and the highest that ended an event. 0 if there is none. A rival that has won

@@ -27,12 +27,20 @@ Homing::Homing(Instant now, Sessions& sessions, Random random) : random_(random)
 }
 
 // Its present home stays until the shard has answered.
-void Homing::move_to(Instant now, Sessions& sessions, const Address& shard) {
+void Homing::move_to(Instant now, Sessions& sessions, const Address& shard, std::span<const Address> rivals) {
   if (std::ranges::count(sessions, shard, &TrackerSession::address) > 0) return;
   others_.push_front(shard);
   shards_.push_back(shard);
   referred_ = now;
   try_another(now, sessions);
+  offered_ = {shard};
+  for (const Address& rival : rivals) {
+    if (std::ranges::count(sessions, rival, &TrackerSession::address) > 0) continue;
+    sessions.back().ask_for_candidates();
+    sessions.emplace_back(rival, sessions.front().token());
+    shards_.push_back(rival);
+    offered_.push_back(rival);
+  }
 }
 
 void Homing::go_back(Instant now, Sessions& sessions) {
@@ -52,7 +60,8 @@ void Homing::note_request(Instant now, const TrackerSession& session) {
 void Homing::note_reply(Instant now, Sessions& sessions, Address from) {
   repeat_at_ = kNever;
   const bool meant = std::exchange(repeats_, 0) < 2 && now < tried_ + kMoveLimit;
-  if (is_moving(now) ? from != shards_.back() : meant && from != sessions.back().address() && shards_.empty())
+  if (is_moving(now) ? std::ranges::count(offered_, from) == 0
+                     : meant && from != sessions.back().address() && shards_.empty())
     return;
   referred_ = kLongAgo;
   std::erase_if(sessions, [&](const TrackerSession& session) {

@@ -22,8 +22,9 @@ class Homing {
   // Keeps the first of `sessions`, which the page has drawn and dialed already.
   Homing(Instant now, Sessions& sessions, Random random);
 
-  // For a viewer whom a tracker has referred to an edge's shard.
-  void move_to(Instant now, Sessions& sessions, const Address& shard);
+  // For a viewer whom a tracker has referred to an edge's shard. If one of the `rivals` answers sooner, it
+  // goes there.
+  void move_to(Instant now, Sessions& sessions, const Address& shard, std::span<const Address> rivals = {});
   // From a shard to the link's trackers.
   void go_back(Instant now, Sessions& sessions);
   [[nodiscard]] bool is_moving(Instant now) const;
@@ -40,8 +41,9 @@ class Homing {
   void starve_after(Instant now, Duration patience);
 
   Random random_;
-  std::deque<Address> others_;   // In the order in which they will be tried.
-  std::vector<Address> shards_;  // Among the sessions. Only a referral leads back to one.
+  std::deque<Address> others_;    // In the order in which they will be tried.
+  std::vector<Address> shards_;   // Among the sessions. Only a referral leads back to one.
+  std::vector<Address> offered_;  // Those of the last referral.
   Instant repeat_at_ = kNever;
   int repeats_ = 0;           // Since the last answer.
   Instant tried_ = kLongAgo;  // The newest of the sessions.

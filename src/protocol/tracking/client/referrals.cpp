@@ -5,6 +5,11 @@ namespace mixcast {
 
 using namespace tracking;
 
+// A shard shows a new list with about every second heartbeat, so this outlasts several losses.
+constexpr Duration kListLifetime = 1min;
+// For a channel to the link's tracker to open.
+constexpr Duration kDoubt = 5s;
+
 void TrackerClient::follow_referral(Instant now, TrackerSession& from, const Referral& referral) {
   if (homing_ && homing_->is_moving(now)) return;
   if (!referrals_) referrals_ = std::make_unique<Referrals>();
@@ -15,7 +20,10 @@ void TrackerClient::follow_referral(Instant now, TrackerSession& from, const Ref
     homing_ = std::make_unique<Homing>(now, sessions_, Random{random_.next()});
   }
   if (referral.shard) referrals_->shard = referral.shard;
-  referral.shard ? homing_->move_to(now, sessions_, *referral.shard) : homing_->go_back(now, sessions_);
+  // A channel to each would cost a browser too much. Its page has tried the edges by HTTP.
+  const auto rivals = std::span{referral.others}.first(reaches_browsers_ ? 0 : referral.others.size());
+  referral.shard ? homing_->move_to(now, sessions_, *referral.shard, rivals)
+                 : homing_->go_back(now, sessions_);
   wanting_ = true;
   may_ask_ = now;
   asks_ = 1;
@@ -24,15 +32,42 @@ void TrackerClient::follow_referral(Instant now, TrackerSession& from, const Ref
   sessions_.back().ask_for_candidates();
 }
 
+bool TrackerClient::take_edge_list(Instant now, const Address& shard, const EdgeList& list) {
+  // The list speaks only for our home, and not for a shard that has sent us on to a listed one.
+  if (!referrals_ || !referrals_->edge || referrals_->edge->address != shard ||
+      list.issued <= referrals_->vouched)
+    return true;
+  if (!lists(*crypto_, list, shard) || !is_authentic(*crypto_, channel_, list)) return false;
+  referrals_->vouched = list.issued;
+  if (event_time(now) < list.issued + kListLifetime) referrals_->doubted_until = kLongAgo;
+  return true;
+}
+
+// A revoked edge may have been altered to keep its viewers. It cannot hold our clock back, since births move
+// it on. If the link's trackers do not answer, they may be why there is no new list, and we stay.
+void TrackerClient::check_edge(Instant now) {
+  const auto clock = event_time(now);
+  if (!referrals_ || !homing_ || !clock) return;
+  if (!referrals_->vouched) referrals_->vouched = clock;
+  if (*clock - *referrals_->vouched < kListLifetime) return;
+  referrals_->vouched = clock;
+  referrals_->doubted_until = now + kDoubt;
+  homing_->try_another(now, sessions_);
+}
+
 void TrackerClient::note_home(Instant now, const Address& tracker, const Reply& reply) {
   if (reply.shard_relay && !referrals_) referrals_ = std::make_unique<Referrals>();
+  if (referrals_ && referrals_->is_entry(tracker)) {
+    referrals_->vouched = event_time(now);
+    referrals_->doubted_until = kLongAgo;
+  }
   if (!referrals_ || (homing_ && homing_->is_moving(now))) return;
   if (reply.shard_relay) {
     referrals_->edge = Contact{tracker, *reply.shard_relay};
     if (const auto before = reply.seen_as ? std::exchange(referrals_->seen_by_referrer, {}) : std::nullopt)
       referrals_->seen_at_other_ports =
           before->ip == reply.seen_as->ip && before->port != reply.seen_as->port;
-  } else if (reply.proven && reply.refusal == Refusal::kNone) {
+  } else if (reply.proven && reply.refusal == Refusal::kNone && referrals_->is_entry(tracker)) {
     // No edge has room, so we join the origin's own mesh. There a native viewer talks to every tracker.
     if (!reaches_browsers_ && homing_) {
       for (const TrackerSession& other : referrals_->entry) {

@@ -168,6 +168,7 @@ void TrackerClient::handle_datagram(Instant now, const Datagram& datagram) {
 void TrackerClient::handle_wakeup(Instant now) {
   if (now < next_wakeup_ || leaving_) return;
   if (!joined_ && now >= patience_ends_) report_refusal(now);
+  check_edge(now);
   if (homing_) homing_->handle_wakeup(now, sessions_);
   if (now >= next_ask()) ask(now);
   reschedule(now);
@@ -261,6 +262,8 @@ bool TrackerClient::handle_message(Instant now, const Datagram& datagram, Messag
   const auto session = std::ranges::find(sessions_, datagram.from, &TrackerSession::address);
   auto* reply = std::get_if<Reply>(&message);
   if (session == sessions_.end()) return reply && handle_origin_reply(datagram, *reply);
+  if (const auto* list = std::get_if<EdgeList>(&message)) return take_edge_list(now, datagram.from, *list);
+  if (referrals_ && now < referrals_->doubted_until && !referrals_->is_entry(datagram.from)) return true;
   if (reply) {
     const bool genuine = handle_reply(now, datagram.arrived, *session, *reply);
     if (genuine && homing_) homing_->note_reply(now, sessions_, datagram.from);

@@ -136,9 +136,17 @@ class TrackerClient {
     std::optional<Contact> edge;
     std::optional<Address> seen_by_referrer;
     bool seen_at_other_ports = false;  // By the referrer and the shard.
+    std::optional<EventTime> vouched;  // When the origin or a tracker of the link last spoke for the shard.
+    Instant doubted_until = kLongAgo;
+
+    [[nodiscard]] bool is_entry(const Address& tracker) const {
+      return entry.empty() || std::ranges::count(entry, tracker, &tracking::TrackerSession::address) > 0;
+    }
   };
 
   void follow_referral(Instant now, tracking::TrackerSession& from, const tracking::Referral& referral);
+  [[nodiscard]] bool take_edge_list(Instant now, const Address& shard, const tracking::EdgeList& list);
+  void check_edge(Instant now);
   void note_home(Instant now, const Address& tracker, const Reply& reply);
   [[nodiscard]] bool handle_message(Instant now, const Datagram& datagram, tracking::Message& message);
   [[nodiscard]] bool handle_reply(Instant now, Instant arrived, tracking::TrackerSession& session,
