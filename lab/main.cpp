@@ -150,6 +150,7 @@ CLI::App& add_failover(CLI::App& app, failover::CampaignOptions& options) {
   // Finds losses that no server can see. Off, since some of those cannot be mended, and so break a promise.
   // Turn it on after a change to the account of terms (journal/bugs/lenient-failover-checker.md).
   command.add_flag("--snapshots", options.snapshots, "An old disk is a snapshot of the whole file system");
+  command.add_flag("--ends", options.ends, "Harsh faults, in the middle of which the organizer presses End");
   return command;
 }
 

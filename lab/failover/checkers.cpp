@@ -4,13 +4,15 @@
 
 #include "lab/failover/server.h"
 #include "lab/stand_in_crypto.h"
-#include "origin/archive/chain.h"
+#include "origin/archive/proof.h"
 
 namespace mixcast::lab::failover {
 namespace {
 
 // A server's word that it has the newest segment is good for about half as long.
 constexpr Duration kProofLag = 3s;
+// The server that ends an event may have input that is this much later than a replaced origin's.
+constexpr Duration kEndLag = 1s;
 
 EditList edit(const Disk& disk) {
   Editor editor;
@@ -46,16 +48,24 @@ std::vector<Segment> kept_of(std::span<const Reading> life, const Footage& foota
 
 // Empty if it is proved whole.
 std::string doubts_of(const Disk& disk, const EditList& list, bool beginning_too = true) {
-  Chain chain;
-  for (const auto& [id, segment] : disk.segments) chain.add(segment);
   std::string doubts = list.guesses.empty() ? "" : " a guess";
-  for (const Hole& hole : chain.holes(list, disk.notes))
-    if (beginning_too || hole.before_clip > 0)
-      doubts += fmt::format(" a hole before clip {} (open term: {})", hole.before_clip, hole.open_term);
+  for (const Doubt& doubt : find_doubts(catalog_of(disk), list)) {
+    if (beginning_too || doubt.before_clip > 0)
+      doubts += fmt::format(" a hole of kind {} before clip {} (segment {})", static_cast<int>(doubt.kind),
+                            doubt.before_clip, doubt.number);
+  }
   return doubts;
 }
 
 }  // namespace
+
+Catalog catalog_of(const Disk& disk) {
+  StoredRuns runs;
+  for (const auto& [id, segment] : disk.segments) runs.add(segment);
+  return {std::move(runs), disk.notes};
+}
+
+bool has_holes(const Disk& disk) { return !find_doubts(catalog_of(disk), edit(disk)).empty(); }
 
 const char* name_of(Promise promise) {
   constexpr std::array kNames{"nothing lost",  "number once",    "term once",     "moment once",
@@ -152,7 +162,7 @@ void Checkers::check_export(Host host, const Disk& disk, bool whole_past, bool n
   if (const auto back = std::ranges::adjacent_find(frames, std::greater_equal{}); back != frames.end())
     return violate(Promise::kMomentOnce,
                    fmt::format("server {} exports frame {} after {}", host, back[1], back[0]));
-  if (frames.empty() || disk.incomplete || !list.holes.empty()) return;
+  if (frames.empty() || !find_doubts(catalog_of(disk), list).empty()) return;
   if (needs_word && agenda_.now() >= disk.vouched_until) return;
 
   const int from = whole_past ? 0 : frames.front();
@@ -169,19 +179,28 @@ void Checkers::check_export(Host host, const Disk& disk, bool whole_past, bool n
 }
 
 void Checkers::check_proof(Host host, const Disk& disk) {
-  if (disk.incomplete || agenda_.now() >= disk.vouched_until) return;
+  if (agenda_.now() < disk.vouched_until) check_has_all(host, disk, agenda_.now() - kProofLag);
+}
+
+void Checkers::check_has_all(Host host, const Disk& disk, Instant until) {
   const EditList list = edit(disk);
   if (!doubts_of(disk, list).empty()) return;
+  ++proved_;
   const std::vector<int> frames = footage_.frames_in(stream_of(disk, list));
   for (const auto& [id, published] : published_) {
     for (const int frame : published.frames) {
-      if (agenda_.now() - published.at > kProofLag && !std::ranges::binary_search(frames, frame))
+      if (published.at < until && !std::ranges::binary_search(frames, frame))
         return violate(
             Promise::kExportProved,
             fmt::format("server {} exports {} frames without {}{}, and succeeds", host, frames.size(), frame,
                         destroyed_.contains(id) ? ", whose disks are gone" : ""));
     }
   }
+}
+
+void Checkers::check_ended(Host host, const Disk& disk, Instant ended) {
+  if (disk.segments.empty() || disk.notes.last_end() < disk.segments.rbegin()->first) return;
+  check_has_all(host, disk, ended - kEndLag);
 }
 
 void Checkers::check_no_false_alarm(Host host, const Disk& disk) {

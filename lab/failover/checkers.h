@@ -23,6 +23,10 @@ enum class Promise {
 
 const char* name_of(Promise promise);
 
+[[nodiscard]] Catalog catalog_of(const Disk& disk);
+// Whether its export fails, whoever vouches for it or ends the event.
+[[nodiscard]] bool has_holes(const Disk& disk);
+
 // Watches what the servers do, and keeps the first violation of each promise. It knows none of their rules.
 class Checkers {
  public:
@@ -42,12 +46,14 @@ class Checkers {
   void note_swap(Host host, const Disk& before, const Disk& after, std::span<const Disk* const> others);
 
   // An export never repeats. Unless it fails, it has every published frame that its server has been told of,
-  // or has gone past since. Without `whole_past`, it may begin anywhere. It fails if the archive has a mark
-  // or a hole or, with `needs_word`, if its server does not vouch for it.
+  // or has gone past since. Without `whole_past`, it may begin anywhere. It fails if the archive has a hole
+  // or, with `needs_word`, if its server does not vouch for it.
   void check_export(Host host, const Disk& disk, bool whole_past, bool needs_word = false);
   // An export that succeeds by the archive's own proof has every frame that was published a while ago,
   // whatever its server has been told, and whatever disks are gone.
   void check_proof(Host host, const Disk& disk);
+  // The same for a disk that has the end which the organizer ordered then.
+  void check_ended(Host host, const Disk& disk, Instant ended);
   // Once all faults are over.
   void check_holds_all(Host host, const Disk& disk);
   // Then too. Where a disk was swapped, an export may fail for any gap in the stream or its timestamps, and
@@ -64,6 +70,8 @@ class Checkers {
   [[nodiscard]] std::size_t published() const { return published_.size(); }
   [[nodiscard]] bool was_published(SegmentId id) const { return published_.contains(id); }
   [[nodiscard]] std::size_t destroyed() const { return destroyed_.size(); }
+  // How many exports have succeeded in check_proof() and check_ended().
+  [[nodiscard]] std::size_t proved() const { return proved_; }
 
  private:
   // What one server has to do with a published segment.
@@ -79,6 +87,7 @@ class Checkers {
     Instant at;
   };
 
+  void check_has_all(Host host, const Disk& disk, Instant until);
   void relate(Published& published) const;
   [[nodiscard]] bool was_told(Host host, const Published& published) const;
 
@@ -92,6 +101,7 @@ class Checkers {
   std::array<std::set<SegmentId>, kMostServers> holds_;
   std::set<SegmentId> destroyed_;
   bool swapped_ = false;
+  std::size_t proved_ = 0;
   std::array<std::array<Instant, kMostServers>, kMostServers> told_{};
   std::array<int, kMostServers> furthest_{};
   std::vector<int> played_;

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <mutex>
+#include <ranges>
 #include <thread>
 
 namespace mixcast::lab::failover {
@@ -147,7 +148,62 @@ class Nemesis {
   Duration span_{};
 };
 
+// Does what run_origin does about an event's end, and ends the process when it would leave.
+void tend_end(Stage& stage, Host host) {
+  Stage::Machine& machine = stage.machine(host);
+  if (!machine.server || machine.frozen + machine.hung > 0) return;
+  const Instant now = stage.agenda.now();
+  Partnership& server = machine.server->partnership();
+  const standby::State& state = server.member().state();
+  if (server.ends_elsewhere(now)) machine.server->close_input(now);
+  const Instant closed = machine.server->input_closed();
+  if (closed == kNever) return;
+
+  if (server.may_end() && machine.server->is_drained(now)) {
+    const Note time{NoteKind::kTime, wall_clock_at(closed).time_since_epoch() / 1ms};
+    server.end_event(now, wall_clock_at(closed));
+    server.member().copier().note_term(time);
+    server.member().copier().note_end(state.stored.number);
+    for (const Note& note : {time, Note{NoteKind::kEnd, state.stored.number}}) {
+      if (note.number != 0) machine.disk.notes.add(note);
+    }
+    stage.log(fmt::format("server {} ends the event", host));
+  }
+  if (server.dismissal() > 0) machine.disk.notes.add(NoteKind::kEnd, *server.dismissal());
+  const bool has_told_etcd = stage.etcd.record.ending == standby::Ending::kStored || now > closed + 5s;
+  const bool is_done = state.role == standby::Role::kEnded && has_told_etcd && !server.stays_for_copies(now);
+  if (is_done || server.dismissal()) stage.kill(host);
+}
+
 }  // namespace
+
+std::unique_ptr<Stage> run_ending_schedule(std::uint64_t seed) {
+  Random random{seed};
+  auto stage = std::make_unique<Stage>(draw_setup(random, Sabotage::kNone, true, false));
+  const auto hosts = std::views::iota(0, stage->setup.servers);
+  for (const Host host : hosts) stage->start(host);
+  Nemesis nemesis{*stage, random};
+  for (const Instant until = kStart + random.between(5s, kTroubles); stage->agenda.now() < until;) {
+    nemesis.restart_quitters();
+    random.chance(0.15) ? nemesis.hang_disk() : nemesis.strike();
+    stage->run_for(random.between(0s, 5s));
+  }
+
+  const Instant ended = stage->agenda.now();
+  const auto at = static_cast<Host>(random.below(stage->setup.servers));
+  stage->log(fmt::format("End is pressed at server {}; inputs are {}, {} and {} ms late", at,
+                         stage->setup.input_lag[0] / 1ms, stage->setup.input_lag[1] / 1ms,
+                         stage->setup.input_lag[2] / 1ms));
+  if (stage->machine(at).server) stage->machine(at).server->partnership().member().wish_end();
+  for (Duration time{}; time < 2 * kLongestFault; time += kStep) {
+    stage->run_for(kStep);
+    for (const Host host : hosts) {
+      tend_end(*stage, host);
+      if (time % 1s == 0s) stage->checkers.check_ended(host, stage->machine(host).disk, ended);
+    }
+  }
+  return stage;
+}
 
 std::unique_ptr<Stage> run_schedule(std::uint64_t seed, Sabotage sabotage, bool harsh, bool snapshots) {
   Random random{seed};
@@ -176,11 +232,12 @@ int run_campaign(const CampaignOptions& options) {
   std::atomic<int> next = 0;
   std::mutex mutex;
   int broken = 0;
-  std::size_t terms = 0, published = 0, destroyed = 0;
+  std::size_t terms = 0, published = 0, destroyed = 0, proved = 0;
   const auto work = [&] {
     for (int index = next++; index < options.count; index = next++) {
-      const auto stage =
-          run_schedule(options.seed + index, Sabotage::kNone, options.harsh, options.snapshots);
+      const auto stage = options.ends ? run_ending_schedule(options.seed + index)
+                                      : run_schedule(options.seed + index, Sabotage::kNone, options.harsh,
+                                                     options.snapshots);
       const std::lock_guard lock{mutex};
       for (const std::string& line : stage->diary()) {
         if (options.count == 1) fmt::print("{}\n", line);
@@ -191,6 +248,7 @@ int run_campaign(const CampaignOptions& options) {
       terms += stage->checkers.terms().size();
       published += stage->checkers.published();
       destroyed += stage->checkers.destroyed();
+      proved += stage->checkers.proved();
     }
   };
   std::vector<std::jthread> threads;
@@ -198,8 +256,8 @@ int run_campaign(const CampaignOptions& options) {
   threads.clear();
   fmt::print(
       "{} of {} schedules broke a promise. They had {} terms and {} segments, of which {} went with their "
-      "only disk.\n",
-      broken, options.count, terms, published, destroyed);
+      "only disk. {} exports were proved whole.\n",
+      broken, options.count, terms, published, destroyed, proved);
   return broken == 0 ? 0 : 1;
 }
 

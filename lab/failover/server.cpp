@@ -33,7 +33,6 @@ standby::MemberConfig member_config(Instant now, const Setup& setup, Host host, 
       .copy_rate = setup.copy_rate,
       .even_if_unfit = setup.even_if_unfit,
       .stored{water.number, setup.sabotage == Sabotage::kDiskHidesAge ? wall_clock_at(now) : water.born},
-      .marked_incomplete = disk.incomplete,
       .notes = disk.notes,
       .disk = disk.id,
       .stored_term = water.term};
@@ -62,6 +61,8 @@ Server::Server(Instant now, const Setup& setup, Host host, const Disk& disk, std
 
 Server::Outbox Server::turn(Instant now) {
   Outbox outbox;
+  while (!inbox.cuts.empty() && inbox.cuts.back().born > input_closed_) inbox.cuts.pop_back();
+  if (input_closed_ != kNever && inbox.cuts.empty()) partnership_.end_input();
   for (auto& [from, bytes, arrived] : std::exchange(inbox.packets, {}))
     partnership_.handle_datagram(now, {from, bytes, arrived});
   if (now >= partnership_.next_wakeup()) partnership_.handle_wakeup(now);

@@ -35,6 +35,11 @@ class Server final : private CutSource {
 
   [[nodiscard]] Outbox turn(Instant now);
 
+  // What is born later is dropped.
+  void close_input(Instant now) { input_closed_ = std::min(input_closed_, now); }
+  [[nodiscard]] Instant input_closed() const { return input_closed_; }
+  [[nodiscard]] bool is_drained(Instant now) const { return publisher_.is_drained(now); }
+
   Inbox inbox;
   [[nodiscard]] Partnership& partnership() { return partnership_; }
   [[nodiscard]] std::optional<SegmentId> first_segment() const {
@@ -54,6 +59,7 @@ class Server final : private CutSource {
   std::unique_ptr<SharedPort> shared_port_;
   Partnership& partnership_;
   Instant neighbor_heard_ = kLongAgo;
+  Instant input_closed_ = kNever;
 };
 
 // The key that all of a simulation's servers have.

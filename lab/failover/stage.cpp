@@ -248,8 +248,9 @@ void Stage::carry_out(Host host, standby::Write write) {
 }
 
 void Stage::carry_out(Host host, const Note& note) {
-  on_disk(host, [=](Machine& machine) {
-    machine.disk.notes.add(note);
+  on_disk(host, [=, this](Machine& machine) {
+    log(fmt::format("server {} notes {}", host, name_of(note)));
+    if (setup.sabotage != Sabotage::kDiskDropsNotes) machine.disk.notes.add(note);
     machine.server->inbox.inputs.emplace_back(standby::WasNoted{note});
   });
 }
@@ -257,15 +258,7 @@ void Stage::carry_out(Host host, const Note& note) {
 void Stage::carry_out(Host host, const standby::Vouch& vouch) {
   if (machines_[host].hung > 0) return;
   machines_[host].disk.vouched_until = vouch.until;
-  if (vouch.until > agenda.now()) pasts_[host].mark_may_be_late = false;
-}
-
-void Stage::carry_out(Host host, const standby::Mark& mark) {
-  on_disk(host, [=, this, incomplete = mark.why_incomplete.has_value()](Machine& machine) {
-    log(fmt::format("server {}'s archive is marked {}", host, incomplete ? "incomplete" : "complete"));
-    machine.disk.incomplete = incomplete && setup.sabotage != Sabotage::kDiskDropsMarks;
-    machine.server->inbox.inputs.emplace_back(standby::WasMarked{});
-  });
+  if (vouch.until > agenda.now()) pasts_[host].notes_may_be_late = false;
 }
 
 void Stage::for_process(Host host, Duration delay, std::function<void(Machine&)> action) {

@@ -58,7 +58,7 @@ class Stage {
     TakeOffset next_source;
     std::deque<Reading> unkept;
     Term term = 0;
-    bool mark_may_be_late = false;  // Its disk has hung, and it has not vouched since.
+    bool notes_may_be_late = false;  // Its disk has hung, and it has not vouched since.
     std::deque<std::function<void(Machine&)>> disk_work;
     Instant had_room = kLongAgo;
     Instant ordered = kLongAgo;
@@ -83,7 +83,6 @@ class Stage {
   void carry_out(Host host, standby::Write write);
   void carry_out(Host host, const Note& note);
   void carry_out(Host host, const standby::Vouch& vouch);
-  void carry_out(Host host, const standby::Mark& mark);
   // After `delay`, unless that process has ended by then.
   void for_process(Host host, Duration delay, std::function<void(Machine&)> action);
   // The same for work that syncs, in the order in which it was given.

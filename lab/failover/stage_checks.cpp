@@ -26,7 +26,7 @@ void Stage::watch(Host host) {
   const Machine& machine = machines_[host];
   Past& past = pasts_[host];
   const auto is_awake = [&](Host each) { return machines_[each].server && machines_[each].frozen == 0; };
-  past.mark_may_be_late = past.mark_may_be_late || machine.hung > 0;
+  past.notes_may_be_late = past.notes_may_be_late || machine.hung > 0;
   if (machine.full == 0 || !is_awake(host)) past.had_room = agenda.now();
   for (Host other = 0; other < setup.servers; ++other) {
     if (other == host || !is_awake(host) || !is_awake(other) || !paths.udp_both_ways(host, other)) {
@@ -48,8 +48,9 @@ void Stage::watch_order(Host host) {
   bool aided = false;
   for (Host other = 0; other < setup.servers; ++other) {
     const Machine& partner = machines_[other];
-    aided = aided || (past.in_touch_since[other] < agenda.now() && paths.tcp(host, other) &&
-                      partner.full + partner.hung == 0 && !partner.disk.incomplete);
+    aided =
+        aided || (past.in_touch_since[other] < agenda.now() && paths.tcp(host, other) &&
+                  partner.full + partner.hung == 0 && !partner.server->partnership().member().incomplete());
   }
   if (!aided) past.lacked_partner = agenda.now();
   if (agenda.now() - past.lacked_partner > kNotice) past.ordered_in = 0;
@@ -75,7 +76,7 @@ void Stage::check_fit(Host host) {
 void Stage::check_exports() {
   if ((agenda.now() - kStart) % kExportPeriod != 0s) return;
   for (Host host = 0; host < setup.servers; ++host) {
-    checkers.check_export(host, machines_[host].disk, !etcd_forgot_, pasts_[host].mark_may_be_late);
+    checkers.check_export(host, machines_[host].disk, !etcd_forgot_, pasts_[host].notes_may_be_late);
     if (setup.harsh) checkers.check_proof(host, machines_[host].disk);
   }
 }
@@ -105,9 +106,8 @@ void Stage::conclude() {
     checkers.check_holds_all(host, machines_[host].disk);
     checkers.check_export(host, machines_[host].disk, true);
     checkers.check_no_false_alarm(host, machines_[host].disk);
-    if (machines_[host].disk.incomplete)
-      checkers.violate(Promise::kRecovers,
-                       fmt::format("server {}'s archive is still marked incomplete", host));
+    if (machines_[host].server && machines_[host].server->partnership().member().incomplete())
+      checkers.violate(Promise::kRecovers, fmt::format("server {}'s archive is still incomplete", host));
   }
 }
 

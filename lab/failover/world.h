@@ -31,7 +31,7 @@ inline Host host_at(const Address& address) { return static_cast<Host>(address.v
 inline EventTime wall_clock_at(Instant now) { return EventTime{1'800'000'000s + (now - kStart)}; }
 
 // A defect built in on purpose, to show that the checkers notice.
-enum class Sabotage { kNone, kSameRank, kDiskDropsCopies, kDiskDropsMarks, kDiskHidesAge, kViewerTakesAll };
+enum class Sabotage { kNone, kSameRank, kDiskDropsCopies, kDiskDropsNotes, kDiskHidesAge, kViewerTakesAll };
 
 struct Setup {
   std::uint64_t seed = 0;
@@ -73,7 +73,6 @@ struct Disk {
   std::map<Instant, std::vector<Reading>> input;  // By the process's start. Published or not.
   Notes notes;
   Instant vouched_until = kLongAgo;
-  bool incomplete = false;
   HighWater key_mark;
   SegmentId id = 0;  // A copy has another.
 };

@@ -5,6 +5,12 @@ namespace {
 
 Note time_note(EventTime ended) { return {NoteKind::kTime, ended.time_since_epoch() / 1ms}; }
 
+EventId event_of(const Path& folder, SegmentId number) {
+  const auto catalog = read_catalog(folder);
+  const StoredRun* run = catalog ? catalog->holder_of(number) : nullptr;
+  return run != nullptr ? catalog->events()[run->event].id : EventId{};
+}
+
 }  // namespace
 
 Recorder::Recorder(const OriginOptions& options, const OriginConfig& config, Publisher& publisher,
@@ -44,22 +50,25 @@ Result<> Recorder::hear_witnesses() {
 Result<> Recorder::store_end(EventTime ended) {
   hear_witnesses().or_else(warn);
   write_end_time(ended);
-  if (linked_run_) return write_end(lone_past_->end_after(publisher_.last_numbered()));
+  if (linked_run_) return write_end(lone_past_->end_after(publisher_.last_numbered()), ended);
   if (lone_past_ && lone_past_->on_disk() == 0) return {};
-  if (lone_past_) return write_end(lone_past_->end_before(number_at(ended, last_term_), options_.data));
+  if (lone_past_)
+    return write_end(lone_past_->end_before(number_at(ended, last_term_), options_.data), ended);
 
   standby::Member& member = publisher_.partnership()->member();
   const SegmentId last = member.state().stored.number;
   member.copier().note_term(time_note(ended));
-  member.copier().note_end(last);
-  return write_end(last);
+  member.copier().note_end(last, ended, event_of(options_.data, last));
+  return write_end(last, ended);
 }
 
 void Recorder::write_end_time(EventTime ended) { write_note(options_.data, time_note(ended)).or_else(warn); }
 
-Result<> Recorder::write_end(SegmentId last) {
+Result<> Recorder::write_end(SegmentId last, std::optional<EventTime> ended) {
   if (last == 0) return {};
-  if (const Result<> written = write_note(options_.data, NoteKind::kEnd, last); !written)
+  const Note note =
+      ended ? end_note(last, *ended, event_of(options_.data, last)) : Note{NoteKind::kEnd, last};
+  if (const Result<> written = write_note(options_.data, note); !written)
     return fail("the event has ended, but the archive does not say so: {}", written.error());
   KeyMark::note_end(options_.key_file, channel_, last);
   return {};

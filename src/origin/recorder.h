@@ -21,7 +21,7 @@ class Recorder {
   Result<> store_end(EventTime ended);
   // The two halves of that, for a standby. `last` is the event's last segment, or 0 if it has none.
   void write_end_time(EventTime ended);
-  Result<> write_end(SegmentId last);
+  Result<> write_end(SegmentId last, std::optional<EventTime> ended = std::nullopt);
 
  private:
   void link_to_past(Segment& first);

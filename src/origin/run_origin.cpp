@@ -2,7 +2,7 @@
 
 #include "host/event_log.h"
 #include "origin/archive/evidence.h"
-#include "origin/archive/incomplete.h"
+#include "origin/archive/old_formats.h"
 #include "origin/origin_input.h"
 #include "origin/origin_port.h"
 #include "origin/recorder.h"
@@ -96,6 +96,7 @@ class OriginHost {
   }
 
   Result<> finish() {
+    if (driver_) recorder_.archive().seal_at_stop(partnership_->member().state().term);
     publisher_.flush(host_now());
     log_published();
     tell_of_end();
@@ -300,7 +301,7 @@ Result<> run_origin(const OriginOptions& options, OriginConfig config) {
   config.event.own_tracker = options.own_tracker;
   if (options.own_tracker) config.relays.push_back(guest_address(0));
   config.event.elected = !options.standby.partners.empty();
-  close_old_terms(options.data, archive->high_water(), mark.found());
+  convert_old_formats(options.data, archive->high_water(), mark.found(), config.event.elected);
   if (!config.event.elected) mark_alone(options.data).or_else(warn);
   KeeperThread keeper{{options.data, options.retention, !config.event.elected, archive->high_water()}};
   auto driver = config.event.elected

@@ -1,7 +1,6 @@
 #include "origin/stored_state.h"
 
 #include "origin/archive/evidence.h"
-#include "origin/archive/incomplete.h"
 
 namespace mixcast {
 
@@ -30,8 +29,7 @@ standby::MemberConfig member_config(const OriginOptions& options, const OriginCo
           .partners = flags.partners,
           .copy_rate = flags.copy_rate,
           .even_if_unfit = flags.even_if_unfit,
-          .stored{archive.high_water().number, archive.high_water().born},
-          .marked_incomplete = why_incomplete(options.data).has_value(),
+          .stored{archive.high_water().number, archive.high_water().born, archive.high_water().event},
           .notes = read_notes(options.data).value_or(Notes{}),
           .disk = disk_id(options.data),
           .ended = mark.ended(),

@@ -7,6 +7,7 @@
 
 #include "origin/archive/archive.h"
 #include "origin/archive/evidence.h"
+#include "origin/archive/old_formats.h"
 #include "tests/support/scratch.h"
 
 namespace mixcast::testing {
@@ -109,10 +110,9 @@ TEST_F(Restore, AnEarlierVersionsFolderClosesTheTermsThatItHasPublishedIn) {
     fs::remove_all(data);
     const Segment segment = noise_segment(7, 1000);
     ASSERT_TRUE(Archive::open(data, disk)->commit({&segment, 1}));
-    close_old_terms(data, {7, 1}, {marked, 2});
-    EXPECT_EQ(read_notes(data)->find(NoteKind::kClosed, 1), 7);
-    EXPECT_EQ(read_notes(data)->find(NoteKind::kClosed, 2).has_value(), marked == 7)
-        << "9 is not on this disk";
+    convert_old_formats(data, {7, 1}, {marked, 2}, true);
+    EXPECT_EQ(read_notes(data)->find(NoteKind::kSeal, 1), 7);
+    EXPECT_EQ(read_notes(data)->find(NoteKind::kSeal, 2).has_value(), marked == 7) << "9 is not on this disk";
   }
 }
 

@@ -133,23 +133,25 @@ test("an End that SIGTERM follows at once is stored", () =>
     assert.ok(readdirSync(resolve(show.folder, show.data)).some((name) => name.endsWith(".end")));
   }));
 
-test("an origin that is stopped as soon as it says Ended leaves no archive marked", () =>
+test("an origin that is stopped as soon as it says Ended leaves neither archive in doubt about the other", () =>
   Show.of(async (show) => {
     const pair = new Pair(show);
     pair.startEtcd();
     await pair.open();
     const [acting] = await pair.settled();
-    const isMarked = (index) => readdirSync(join(show.folder, `data${index}`)).includes("incomplete");
     await pair.encoder.stop("SIGKILL");
     await setTimeout(1500);
     pair.feed(pair.hosts);
-    const patience = Date.now() + 5000; // A busy machine may miss the marks, which soon go.
-    await until("the break marks the archives", () => isMarked(0) || isMarked(1) || Date.now() > patience);
+    await pair.plays();
     await fetch(`${acting.control}end`, { method: "POST" });
     const hasEnded = async () => (await acting.room().catch(() => ({ state: "ended" }))).state === "ended";
     await until("it says so", hasEnded);
     await acting.stop("SIGTERM");
-    await until("no mark is left", () => !isMarked(0) && !isMarked(1));
+    for (const index of [0, 1]) {
+      const exported = show.mixcast("archive", "export", "--data", `data${index}`, "--out", `show${index}.ts`, "--accept-holes");
+      assert.equal(await exported.exited, 0, exported.err);
+      assert.doesNotMatch(exported.err, /published more|has not copied|as far as segment/);
+    }
   }));
 
 test("a server that only tells latecomers does not take its own last event for the last", () =>

@@ -1,8 +1,8 @@
 // Events keep the ordinals that their first runs chose, whatever is lost or pruned, and whoever ran them.
 
 #include "origin/archive/archive_thread.h"
-#include "origin/archive/incomplete.h"
 #include "tests/recording/aging.h"
+#include "tests/support/old_formats.h"
 
 namespace mixcast::testing {
 namespace {
@@ -87,10 +87,10 @@ TEST_F(EventIdentity, APruneGivesTheEventsOfAnOldArchiveTheirOrdinals) {
 TEST_F(EventIdentity, AMarkFromALaterEventFailsOnlyThatOne) {
   store(0, 0, 1, 0);
   end_with_time();
+  const SegmentId first_end = last;
   store(100, 1, 3, last, Joint::kFollowsEnd);
-  ASSERT_TRUE(mark_incomplete(data, "a break"));
   end_with_time();
-  ASSERT_TRUE(mark_incomplete(data, "another"));
+  ASSERT_TRUE(mark_incomplete(data, "a break", first_end));
   EXPECT_THAT(open({.event = "1"}).holes(), IsEmpty());
   EXPECT_THAT(open({.event = "2"}).holes(), Contains(HasSubstr("incomplete")));
   EXPECT_THAT(open().holes(), Contains(HasSubstr("incomplete")));

@@ -5,14 +5,14 @@
 #include <thread>
 
 #include "base/crypto/hex.h"
-#include "origin/archive/archive.h"
-#include "origin/archive/incomplete.h"
+#include "origin/archive/archive_thread.h"
 #include "origin/archive/key_file.h"
 #include "origin/archive/key_mark.h"
 #include "origin/archive/lone_past.h"
 #include "origin/export/recording.h"
 #include "tests/support/footage.h"
 #include "tests/support/known_issue.h"
+#include "tests/support/old_formats.h"
 
 namespace mixcast::testing {
 namespace {
@@ -37,6 +37,13 @@ class Proof : public ::testing::Test {
   Path store(std::span<const Segment> segments) {
     EXPECT_TRUE(Archive::open(data, disk)->commit(segments));
     return list_chunks(data)->back();
+  }
+  void serve_and_stop(const std::vector<Segment>& segments, Term term) {
+    ArchiveThread writer{Archive::open(data, disk).value(), KeyMark{scratch / "key", {}}};
+    for (const Segment& segment : segments) writer.store(segment, term);
+    for (pollfd news = writer.interest(); writer.pending_bytes() > 0;)
+      ASSERT_TRUE(::poll(&news, 1, 60'000) == 1 && writer.take_stored());
+    writer.seal_at_stop(term);
   }
   void end_at(SegmentId last) { EXPECT_TRUE(write_note(data, NoteKind::kEnd, last)); }
   // The rehearsal, and the final in two chunks.
@@ -377,7 +384,7 @@ TEST_F(Proof, AGapIsAHoleWhileATermIsOpen) {
   EXPECT_THAT(holes(), ::testing::IsEmpty());
   ASSERT_TRUE(write_note(data, NoteKind::kOpen, number(49), 3));
   EXPECT_THAT(holes(), ::testing::ElementsAre(::testing::HasSubstr("may have published")));
-  ASSERT_TRUE(write_note(data, NoteKind::kClosed, number(49), 3));
+  ASSERT_TRUE(write_note(data, NoteKind::kSeal, number(49), 3));
   EXPECT_THAT(holes(), ::testing::IsEmpty());
 }
 
@@ -393,7 +400,7 @@ TEST_F(Proof, ATermWithLeaveMayHavePublishedFromWhereTheStreamStopsUntilTheEnd) 
     EXPECT_THAT(holes(), IsEmpty());
     ASSERT_TRUE(write_note(data, NoteKind::kLeave, number(49), 3));
     for (const std::string event : {"", "1", "last"}) EXPECT_EQ(holes({.event = event}).empty(), idle < 1s);
-    ASSERT_TRUE(write_note(data, NoteKind::kClosed, number(49), 3));
+    ASSERT_TRUE(write_note(data, NoteKind::kSeal, number(49), 3));
     EXPECT_THAT(holes(), IsEmpty());
   }
 }
@@ -406,26 +413,25 @@ TEST_F(Proof, SoItMayIfTheTimeOfTheEndIsNotHere) {
   EXPECT_THAT(holes(), Not(IsEmpty()));
 }
 
-// The moved folder is another disk, and cannot close its term. A backup from an earlier stop looks the same.
+// The moved folder is another disk, so only the stop can seal its term.
 TEST_F(Proof, AFolderThatIsMovedAfterACleanStopWithLeaveIsWhole) {
-  store(run(0, 50, 0));
+  serve_and_stop(run(0, 50, 0), 3);
   end_at(number(49));
-  ASSERT_TRUE(write_note(data, NoteKind::kStop, number(49)));
   const auto back = (kShowBegins + 1min).time_since_epoch() / 1ms;
   ASSERT_TRUE(write_note(data, NoteKind::kOver, back, 3) && write_note(data, NoteKind::kTime, back + 1000));
   for (const NoteKind kind : {NoteKind::kOpen, NoteKind::kLeave})
     ASSERT_TRUE(write_note(data, kind, number(49), 3));
-  known_issue([&] { EXPECT_THAT(holes(), IsEmpty()); });
+  EXPECT_THAT(holes(), IsEmpty());
 }
 
-// A folder that was put back after it had published the opening, by order, looks the same.
 TEST_F(Proof, AFolderThatIsMovedBeforeItsTermsFirstSegmentIsWhole) {
+  serve_and_stop({}, 1);
   store(run(0, 50, 0, 3));
   end_at(number(49, 3));
   ASSERT_THAT(holes(), IsEmpty());
   const auto back = (kShowBegins - 1min).time_since_epoch() / 1ms;
   ASSERT_TRUE(write_note(data, NoteKind::kOpen, 0, 1) && write_note(data, NoteKind::kOver, back, 1));
-  known_issue([&] { EXPECT_THAT(holes(), IsEmpty()); });
+  EXPECT_THAT(holes(), IsEmpty());
 }
 
 TEST_F(Proof, AnOpenTermIsADoubtOnlyInItsOwnEvent) {

@@ -3,9 +3,9 @@
 #include <gmock/gmock.h>
 
 #include "origin/archive/archive.h"
-#include "origin/archive/incomplete.h"
 #include "origin/archive/notes.h"
 #include "tests/support/footage.h"
+#include "tests/support/old_formats.h"
 
 namespace mixcast::testing {
 namespace {
@@ -100,7 +100,7 @@ TEST_F(Recorded, IsNotWholeWhileItIsMarkedAsIncomplete) {
   store(term(1, 0, 50));
   ASSERT_TRUE(mark_incomplete(folder, "still catching up"));
   EXPECT_THAT(open().holes(), ElementsAre(HasSubstr("still catching up")));
-  ASSERT_TRUE(mark_complete(folder));
+  ASSERT_TRUE(std::filesystem::remove(folder / "incomplete"));
   EXPECT_THAT(open().holes(), IsEmpty());
 }
 

@@ -276,10 +276,7 @@ TEST_F(Aging, NorOneThatIsAsLongAsABreak) {
     fs::remove_all(data);
     store(0, 0, 1, 0);
     const SegmentId before = last;
-    const Path lost = store(100, 0, 3, before);
-    if (was_break) {
-      ASSERT_TRUE(write_note(data, NoteKind::kBreak, before));
-    }
+    const Path lost = store(100, was_break ? 50min : 0min, 3, before, Joint::kUnsaid);
     ASSERT_TRUE(write_note(data, {NoteKind::kFloor, last, 0, first_in_chunk(lost)}));
     fs::remove(lost);
     store(200, 1, 3, last);

@@ -1,6 +1,5 @@
 // When an event is over for all its servers, and when it is not.
 
-#include "origin/archive/chain.h"
 #include "tests/standby/show.h"
 #include "tests/support/known_issue.h"
 
@@ -210,9 +209,7 @@ TEST(End, OfTheInputIsTakenBackByAnExactSpliceButNotTheOrganizers) {
       show.restart(kB, disk);
       show.run_for(10s);
       ASSERT_TRUE(show.acts(kB) && show.holds_every_frame(kB, 50));
-      Chain chain;
-      for (const auto& [id, segment] : show.machine(kB).disk.segments) chain.add(segment);
-      EXPECT_EQ(chain.borders(show.machine(kB).disk.notes).ends.size(), ordered ? 1 : 0);
+      EXPECT_EQ(catalog_of(show.machine(kB).disk).events().size(), ordered ? 2 : 1);
     }
   }
 }
@@ -325,7 +322,7 @@ TEST(End, LeavesTheNextEventUnmarkedThoughOnlyOneServerIsStartedForIt) {
   show.machine(kA).unfed = 0;
   show.run_for(10s);
   ASSERT_GT(show.checkers.published(), published);
-  EXPECT_FALSE(show.machine(kA).disk.incomplete);
+  EXPECT_FALSE(has_holes(show.machine(kA).disk));
 }
 
 // B has replaced A, and is down too. End is pressed at A, which is back but lacks B's part.
@@ -440,10 +437,14 @@ TEST(End, ThatIsOwedIsNotStoredInsideALaterShow) {
       std::ranges::find(disk.segments, Joint::kRestarts, [](const auto& each) { return each.second.joint; });
   ASSERT_NE(lone, disk.segments.end());
   EXPECT_EQ(disk.notes.ends.lower_bound(lone->first), disk.notes.ends.end());
-  known_issue([&] { EXPECT_EQ(disk.notes.ends, std::set{lone->second.previous}); });
+  EXPECT_EQ(disk.notes.ends.size(), 1);
+  const Catalog catalog = catalog_of(disk);
+  EXPECT_EQ(catalog.holder_of(lone->second.previous)->event + 1, catalog.holder_of(lone->first)->event);
 }
 
-TEST(End, NorInsideOneThatBeganWithinSeconds) { EXPECT_TRUE(after_a_lone_start(5s).notes.ends.empty()); }
+TEST(End, ThatIsOwedPartsAShowThatBeganWithinSeconds) {
+  EXPECT_EQ(catalog_of(after_a_lone_start(5s)).events().size(), 2);
+}
 
 TEST(End, IsStoredAfterTheNotesThatItIsJudgedBy) {
   standby::Copier copier{{}, {}};

@@ -19,7 +19,7 @@ TEST(Failover, AKillCostsLessThanTwoSecondsWhereverTheTrackersAre) {
     show.open();
     show.kill(kA);
     EXPECT_LT(show.pause_in(5s), 2s);
-    EXPECT_FALSE(show.machine(kB).disk.incomplete);
+    EXPECT_FALSE(has_holes(show.machine(kB).disk));
     show.heal_and_check();
   }
 }
@@ -33,7 +33,7 @@ TEST(Failover, AStandbyThatGetsNoCopiesIsNotReadyAndIsGrantedNoHandover) {
   show.run_for(4s);
   EXPECT_TRUE(show.acts(kA) && !show.ready(kB));
   EXPECT_THAT(show.status(kA).no_failover.value(), HasSubstr("not level"));
-  EXPECT_TRUE(show.machine(kB).disk.incomplete);
+  EXPECT_TRUE(has_holes(show.machine(kB).disk));
   show.heal_and_check();
   EXPECT_EQ(show.checkers.terms().size(), 1);
 }
@@ -66,7 +66,7 @@ TEST(Failover, AnOldOrEmptyDiskWaitsAlthoughItsPartnerDiedBeforeItCame) {
     show.restart(kB, empty ? Disk{} : old);
     show.run_for(20s);
     EXPECT_FALSE(show.acts(kB));
-    EXPECT_TRUE(show.machine(kB).disk.incomplete);
+    EXPECT_TRUE(has_holes(show.machine(kB).disk));
     EXPECT_THAT(show.status(kB).no_fit_server.value(), HasSubstr("--force"));
     show.heal_and_check();
   }
@@ -151,7 +151,7 @@ TEST(Failover, AnUnfitServerCanBeOrderedOnAndStaysMarkedUntilItsPartnerIsBack) {
     EXPECT_LT(show.pause_in(5s), 2s);
     show.restart(kB, show.machine(kB).disk);
     show.run_for(5s);
-    EXPECT_TRUE(show.acts(kB) && show.machine(kB).disk.incomplete);
+    EXPECT_TRUE(show.acts(kB) && has_holes(show.machine(kB).disk));
     show.heal_and_check();
   }
 }

@@ -1,4 +1,4 @@
-// When an archive is marked as incomplete, on the simulator's stage.
+// When an archive notes that it may lack something, on the simulator's stage.
 
 #include "origin/archive/edit_list.h"
 #include "tests/standby/show.h"
@@ -21,7 +21,7 @@ TEST(Failover, ACopyThatCouldNotBeStoredLeavesTheArchiveMarked) {
   show.run_for(300ms);
   show.machine(kB).full = 0;
   show.run_for(5s);
-  EXPECT_TRUE(show.acts(kB) && show.machine(kB).disk.incomplete);
+  EXPECT_TRUE(show.acts(kB) && has_holes(show.machine(kB).disk));
   show.heal_and_check();
 }
 
@@ -38,7 +38,7 @@ TEST(Failover, AFewFramesThatOnlyTheDeadOriginHadLeaveTheArchiveMarked) {
     show.kill(kA);
     show.run_for(5s);
     EXPECT_TRUE(show.acts(kB));
-    EXPECT_EQ(show.machine(kB).disk.incomplete, unfed > 0ms) << to_ms(unfed);
+    EXPECT_EQ(has_holes(show.machine(kB).disk), unfed > 0ms) << to_ms(unfed);
     show.checkers.check_export(kB, show.machine(kB).disk, true);
     show.heal_and_check();
   }
@@ -73,24 +73,26 @@ TEST(Failover, AnEncoderThatSkipsFramesCostsNeitherAHandoverNorATakeover) {
   skip_frames(2);
   show.kill(kA);
   EXPECT_LT(skip_frames(2), 2s) << "its own input makes good what it could not copy";
-  EXPECT_TRUE(show.acts(kB) && show.machine(kB).disk.incomplete);
+  EXPECT_TRUE(show.acts(kB) && has_holes(show.machine(kB).disk));
   show.heal_and_check();
 }
 
-TEST(Failover, WhatFollowsABreakIsStoredOnlyAfterTheMark) {
+TEST(Failover, ABreakIsAHoleWhileTheOriginCannotKnowWhetherItWasReplaced) {
   Show show{{.disk_time = 50ms}};
   show.open();
-  show.machine(kA).unfed = show.machine(kB).unfed = 1;
+  show.kill(kB);
+  show.run_for(1s);
+  show.cut(kA, {kEtcd});
+  show.machine(kA).unfed = 1;
   show.run_for(2s);
   const Disk& disk = show.machine(kA).disk;
   const std::size_t before = disk.segments.size();
-  show.machine(kA).frozen = show.machine(kB).frozen = 1;
-  show.machine(kA).unfed = show.machine(kB).unfed = 0;
+  show.machine(kA).unfed = 0;
+  while (disk.segments.size() == before) show.run_for(kStep);
+  EXPECT_TRUE(has_holes(disk));
+  show.paths = {};
   show.run_for(2s);
-  show.machine(kA).frozen = show.machine(kB).frozen = 0;
-  while (!disk.incomplete && disk.segments.size() == before) show.run_for(kStep);
-  show.run_for(show.setup.disk_time - kStep);
-  EXPECT_EQ(disk.segments.size(), before) << "it was on its way to the disk beside the mark";
+  EXPECT_FALSE(has_holes(disk));
   show.heal_and_check();
 }
 
@@ -104,7 +106,7 @@ TEST(Failover, AThirdServerIsMarkedBeforeItStoresWhatFollowsABreakThoughItWasLev
   show.run_for(800ms);
   show.cut(kA, {kB, kEtcd});
   show.run_for(300ms);
-  ASSERT_FALSE(show.machine(kC).disk.incomplete);
+  ASSERT_FALSE(has_holes(show.machine(kC).disk));
   show.cut(kA, {kC}, Paths::kCopies);
   show.run_for(200ms);
   show.machine(kB).unfed = 0;
@@ -129,7 +131,7 @@ TEST(Failover, AFirstOriginThatIsOutOfTouchWhenItsInputBeginsIsMarked) {
     while (show.checkers.published() == 0) show.run_for(kStep);
     show.machine(kA).unfed = 0;
     while (show.machine(kA).disk.segments.empty()) show.run_for(kStep);
-    EXPECT_TRUE(show.machine(kA).disk.incomplete) << partner_was_heard;
+    EXPECT_TRUE(has_holes(show.machine(kA).disk)) << partner_was_heard;
     show.heal_and_check();
   }
 }
@@ -141,11 +143,11 @@ TEST(Failover, TheLackOfAPartnersLastSegmentsIsNotForgottenWhenThatOneActsAgain)
   show.run_for(100ms);
   show.ask(kB, Request::kForce);
   show.run_for(1500ms);
-  ASSERT_TRUE(show.acts(kB) && show.machine(kB).disk.incomplete);
+  ASSERT_TRUE(show.acts(kB) && has_holes(show.machine(kB).disk));
   show.ask(kA, Request::kForce);
   for (Duration time{}; time < 2s; time += kStep) {
     show.run_for(kStep);
-    ASSERT_TRUE(show.machine(kB).disk.incomplete);
+    ASSERT_TRUE(has_holes(show.machine(kB).disk));
   }
   show.heal_and_check();
 }
@@ -156,10 +158,13 @@ TEST(Failover, AtTheEndAStandbyStaysUntilBothArchivesAreComplete) {
     show.open();
     if (lacking == kB) show.restart(kB, {});
     if (lacking == kA) show.machine(kA).unfed = show.machine(kB).unfed = 1;
+    if (lacking == kA) show.cut(kA, {kB}, Paths::kTcp);
+    if (lacking == kA) show.restore_etcd({});
     show.run_for(2s);
+    show.paths = {};
     show.machine(kA).unfed = show.machine(kB).unfed = 0;
     show.run_for(200ms);
-    ASSERT_TRUE(show.machine(lacking).disk.incomplete);
+    ASSERT_TRUE(has_holes(show.machine(lacking).disk));
 
     show.end_event(kA);
     for (int i = 0; i < 600 && !show.machine(kB).server->partnership().dismissal(); ++i) show.run_for(kStep);
@@ -167,7 +172,7 @@ TEST(Failover, AtTheEndAStandbyStaysUntilBothArchivesAreComplete) {
     EXPECT_TRUE(show.machine(kB).server->partnership().dismissal());
     show.kill(kB);
     show.run_for(2s);
-    EXPECT_FALSE(show.machine(kA).disk.incomplete || show.machine(kB).disk.incomplete);
+    EXPECT_FALSE(has_holes(show.machine(kA).disk) || has_holes(show.machine(kB).disk));
   }
 }
 
@@ -297,12 +302,26 @@ TEST(Failover, AFrameThatTheEncoderSkipsWhileThePartnerIsDownLeavesNoMark) {
   show.open();
   show.kill(kB);
   show.run_for(3s);
-  ASSERT_FALSE(show.machine(kA).disk.incomplete);
+  ASSERT_FALSE(has_holes(show.machine(kA).disk));
   show.machine(kA).unfed = 1;
   show.run_for(kFrameTime);
   show.machine(kA).unfed = 0;
   show.run_for(5s);
-  EXPECT_FALSE(show.machine(kA).disk.incomplete);
+  EXPECT_FALSE(has_holes(show.machine(kA).disk));
+}
+
+TEST(Failover, ABreakFailsNoExportThoughThePartnerHasBeenAwaySinceTheElection) {
+  Show show;
+  show.open();
+  for (const Host host : {kB, kA}) show.kill(host);
+  show.start(kA);
+  show.run_for(8s);
+  show.machine(kA).unfed = 1;
+  show.run_for(2s);
+  show.machine(kA).unfed = 0;
+  show.run_for(3s);
+  EXPECT_FALSE(has_holes(show.machine(kA).disk));
+  EXPECT_GT(show.machine(kA).disk.vouched_until, show.agenda.now());
 }
 
 TEST(Failover, ATakeoverSecondsAfterABreakInTheInputLeavesNoMark) {
@@ -315,10 +334,10 @@ TEST(Failover, ATakeoverSecondsAfterABreakInTheInputLeavesNoMark) {
   show.kill(kA);
   show.run_for(12s);
   ASSERT_TRUE(show.acts(kB));
-  EXPECT_FALSE(show.machine(kB).disk.incomplete);
+  EXPECT_FALSE(has_holes(show.machine(kB).disk));
   show.start(kA);
   show.run_for(12s);
-  EXPECT_FALSE(show.machine(kB).disk.incomplete);
+  EXPECT_FALSE(has_holes(show.machine(kB).disk));
 }
 
 // Viewers cannot tell one encoder's pictures in the other's, so the model takes all that is pushed.
@@ -368,7 +387,7 @@ TEST(Failover, AnArchiveIsMarkedWhileItLacksTheLastSegmentsOfADeposedOrigin) {
   show.run_for(200ms);
   show.ask(kB, Request::kForce);
   show.run_for(5s);
-  EXPECT_TRUE(show.acts(kB) && show.machine(kB).disk.incomplete);
+  EXPECT_TRUE(show.acts(kB) && has_holes(show.machine(kB).disk));
   show.heal_and_check();
 }
 
@@ -379,21 +398,22 @@ TEST(Failover, AnArchiveIsMarkedUntilALateInputHasMadeGoodWhatADeadOriginNeverSe
   show.run_for(3s);
   show.kill(kA);
   show.run_for(1500ms);
-  EXPECT_TRUE(show.acts(kB) && show.machine(kB).disk.incomplete);
+  EXPECT_TRUE(show.acts(kB) && has_holes(show.machine(kB).disk));
   show.run_for(8s);
-  EXPECT_FALSE(show.machine(kB).disk.incomplete);
+  EXPECT_FALSE(has_holes(show.machine(kB).disk));
   show.heal_and_check();
 }
 
-TEST(Failover, ABreakInTheStreamIsMarkedEverywhereUntilEveryPartnerHasBeenHeard) {
+TEST(Failover, OnceEtcdHasForgottenABreakIsAHoleEverywhereUntilEveryPartnerHasBeenHeard) {
   constexpr Host kC = 2;
   Show show{{.servers = 3}};
   show.open();
+  show.restore_etcd({});
   show.machine(kA).unfed = show.machine(kB).unfed = 1;
   show.run_for(2s);
   show.machine(kA).unfed = show.machine(kB).unfed = 0;
   show.run_for(10s);
-  EXPECT_TRUE(show.machine(kA).disk.incomplete && show.machine(kB).disk.incomplete);
+  EXPECT_TRUE(has_holes(show.machine(kA).disk) && has_holes(show.machine(kB).disk));
   show.start(kC);
   show.heal_and_check();
 }

@@ -1,6 +1,5 @@
 // Ends, floors and refused reads between partners, on the simulator's stage.
 
-#include "origin/archive/chain.h"
 #include "origin/failover/scrubber.h"
 #include "tests/standby/show.h"
 
@@ -42,9 +41,7 @@ TEST(Notes, TheNextEventsFirstSegmentTellsOfAnEndToo) {
   show.run_for(5s);
   for (const Host host : {kA, kB}) show.start(host);
   show.run_for(10s);
-  Chain chain;
-  for (const auto& [id, segment] : show.machine(kB).disk.segments) chain.add(segment);
-  EXPECT_THAT(chain.borders({}).ends, ElementsAre(last));
+  EXPECT_THAT(ends_in_segments(show.machine(kB).disk), ElementsAre(last));
 }
 
 TEST(Notes, APartnerNeitherUndoesAPruneNorFollowsIt) {
@@ -140,7 +137,7 @@ TEST(Notes, TheServerThatEndsAnEventStaysUntilBothArchivesAreComplete) {
   show.cut(kA, {kB});
   show.run_for(3s);
   Partnership& ender = show.machine(show.acts(kB) ? kB : kA).server->partnership();
-  ender.member().note_break();
+  ender.member().copier().note_term({NoteKind::kCutOff, 1});
   show.end_event(show.acts(kB) ? kB : kA);
   show.machine(kA).unfed = show.machine(kB).unfed = 1;
   show.run_for(1s);
@@ -150,7 +147,7 @@ TEST(Notes, TheServerThatEndsAnEventStaysUntilBothArchivesAreComplete) {
   ASSERT_TRUE(ender.stays_for_copies(show.agenda.now()));
   while (ender.stays_for_copies(show.agenda.now())) show.run_for(kStep);
   show.run_for(50ms);
-  EXPECT_FALSE(show.machine(kA).disk.incomplete || show.machine(kB).disk.incomplete);
+  EXPECT_FALSE(has_holes(show.machine(kA).disk) || has_holes(show.machine(kB).disk));
 }
 
 TEST(Notes, ABreakIsOfferedOnceWhatItFollowsIsPruned) {

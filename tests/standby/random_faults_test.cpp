@@ -13,7 +13,7 @@ using ::testing::Key;
 
 TEST(Failover, TheCheckersNoticeEachSabotage) {
   for (const auto& [sabotage, promise] : {std::pair{Sabotage::kDiskDropsCopies, Promise::kNothingLost},
-                                          {Sabotage::kDiskDropsMarks, Promise::kExportWhole},
+                                          {Sabotage::kDiskDropsNotes, Promise::kExportWhole},
                                           {Sabotage::kDiskHidesAge, Promise::kOnlyFitActs}}) {
     std::uint64_t seed = 1;
     while (seed < 100 && !run_schedule(seed, sabotage)->checkers.violations().contains(promise)) ++seed;
@@ -72,6 +72,8 @@ TEST(Failover, TheCheckersJudgeTheExportOfADiskThatHasHung) {
   ASSERT_THAT(show.checkers.violations(), IsEmpty());
   auto& segments = show.machine(kB).disk.segments;
   segments.erase(segments.begin(), std::next(segments.begin(), 50));
+  segments.begin()->second.previous = 0;  // Or the export would notice.
+  show.machine(kB).disk.notes = {};
   show.run_for(2s);
   EXPECT_THAT(show.checkers.violations(), Contains(Key(Promise::kExportWhole)));
 }

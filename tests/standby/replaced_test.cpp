@@ -180,7 +180,7 @@ TEST(KnownIssue, AnOriginThatDiesBeforeTheShowIsDoubted) {
   end_on_b(show, true);
   const Disk& disk = show.machine(kB).disk;
   ASSERT_FALSE(disk.segments.empty());
-  known_issue([&] { EXPECT_FALSE(has_holes(disk) || disk.incomplete); });
+  known_issue([&] { EXPECT_FALSE(has_holes(disk)); });
 }
 
 // Nothing tells it from an origin that dies just as the input of both ends.

@@ -3,21 +3,19 @@
 #include <gmock/gmock.h>
 
 #include "lab/failover/stage.h"
-#include "origin/archive/chain.h"
 
 namespace mixcast::lab::failover {
 
 inline constexpr Host kA = 0;
 inline constexpr Host kB = 1;
 
-inline bool has_holes(const Disk& disk) {
-  Editor editor;
-  Chain chain;
-  for (const auto& [id, segment] : disk.segments) {
-    editor.add(segment);
-    chain.add(segment);
+// Those that the next event's first segment tells of.
+inline std::set<SegmentId> ends_in_segments(const Disk& disk) {
+  std::set<SegmentId> ends;
+  for (const Catalog catalog = catalog_of(disk); const StoredRun& run : catalog.runs()) {
+    if (run.follows_end()) ends.insert(run.previous);
   }
-  return !chain.holes(editor.finish(), disk.notes).empty();
+  return ends;
 }
 
 struct Show : Stage {

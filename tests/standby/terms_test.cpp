@@ -1,6 +1,5 @@
 // A replaced origin may have published more than anybody knows of, until its own disk says otherwise.
 
-#include "origin/archive/chain.h"
 #include "tests/standby/show.h"
 #include "tests/support/known_issue.h"
 
@@ -110,9 +109,7 @@ TEST(Terms, AnEndedRehearsalIsAnotherEventInNewFoldersToo) {
     }
     start_both(show);
     for (const Host host : {kA, kB}) {
-      Chain chain;
-      for (const auto& [id, segment] : show.machine(host).disk.segments) chain.add(segment);
-      EXPECT_EQ(chain.borders({}).ends, ended ? std::set{last} : std::set<SegmentId>{});
+      EXPECT_EQ(ends_in_segments(show.machine(host).disk), ended ? std::set{last} : std::set<SegmentId>{});
     }
   }
 }
@@ -214,7 +211,7 @@ TEST(Terms, AnEmptyDiskThatMeetsAWipedEtcdAndNobodyElseDoesNotVouch) {
   show.run_for(15s);
   const Disk& disk = show.machine(kA).disk;
   ASSERT_TRUE(show.acts(kA));
-  EXPECT_TRUE(disk.incomplete || has_holes(disk) || disk.vouched_until < show.agenda.now());
+  EXPECT_TRUE(has_holes(disk) || disk.vouched_until < show.agenda.now());
 }
 
 TEST(Terms, ASuccessorWithLaterInputDoesNotVouchSinceTheOriginMayHaveBeenOrderedOn) {
@@ -238,7 +235,7 @@ bool doubts_after_end(Show& show, Host host) {
   show.end_event(host);
   server.member().copier().note_end(server.member().state().stored.number);
   show.run_for(1s);
-  return show.machine(host).disk.incomplete || has_holes(show.machine(host).disk);
+  return has_holes(show.machine(host).disk) || has_holes(show.machine(host).disk);
 }
 
 // A is cut off from everybody, and goes on by the organizer's order. B has replaced it.
@@ -331,7 +328,7 @@ TEST(Terms, ATrackerOrAViewerShowsWhatEveryDiskAndEtcdHaveForgotten) {
     start_both(show);
     // The old term alone would show a hole, but not how far it reaches.
     const auto is_witnessed = [&](const Note& note) {
-      return note.kind == NoteKind::kOpen && note.number > last - 1s / kFrameTime && note.number <= last;
+      return note.kind == NoteKind::kSeen && note.number > last - 1s / kFrameTime && note.number <= last;
     };
     for (const Host host : {kA, kB}) {
       EXPECT_TRUE(has_holes(show.machine(host).disk)) << own_trackers;
@@ -384,14 +381,20 @@ TEST(Terms, AViewerThatComesOnlyAfterANewTermHasBegunIsHeardToo) {
 }
 
 TEST(Terms, ADiskThatOnlyPreparedForOneDoesNotCloseItAfterARestartEither) {
-  standby::Shelf shelf{{}, {}};
-  shelf.take_stock({});
-  standby::TermNotes notes{{0, 2}, 7};
-  shelf.add_note(notes.prepare(5, shelf));
-  for (const standby::TermNotes& life : {notes, standby::TermNotes{{0, 2}, 7}}) {
-    for (const Note& note : life.due({.highest_term = 6}, {}, shelf, wall_clock_at(kStart)))
-      shelf.add_note(note);
-    EXPECT_FALSE(shelf.notes().find(NoteKind::kClosed, 5));
+  standby::Copier copier{{}, {}};
+  copier.handle(kStart, standby::Stock{});
+  const auto store_notes = [&] {
+    while (const auto output = copier.poll(kStart, {}))
+      copier.handle(kStart, standby::WasNoted{std::get<Note>(*output)});
+  };
+  for (const bool is_first_life : {true, false}) {
+    standby::Seals seals{{0, 2}, 7, copier};
+    if (is_first_life) seals.prepare(5);
+    store_notes();
+    seals.advance({kStart, wall_clock_at(kStart), {.highest_term = 6}, {}, {}, {}});
+    store_notes();
+    EXPECT_TRUE(copier.shelf().notes().find(NoteKind::kOver, 5));
+    EXPECT_FALSE(copier.shelf().notes().find(NoteKind::kSeal, 5));
   }
 }
 

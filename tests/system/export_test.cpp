@@ -1,9 +1,9 @@
 #include <gmock/gmock.h>
 
 #include "origin/archive/archive.h"
-#include "origin/archive/incomplete.h"
 #include "origin/archive/notes.h"
 #include "tests/support/footage.h"
+#include "tests/support/old_formats.h"
 #include "tests/system/program.h"
 
 namespace mixcast::testing {

@@ -7,10 +7,9 @@
 #include <thread>
 
 #include "origin/archive/archive_reader.h"
-#include "origin/archive/events.h"
+#include "origin/archive/catalog.h"
 #include "origin/archive/evidence.h"
-#include "origin/archive/kept/files.h"
-#include "origin/archive/notes.h"
+#include "origin/archive/old_formats.h"
 
 namespace mixcast {
 namespace {
@@ -43,7 +42,10 @@ bool was_unlinked(const Fd& chunk) {
 Result<Archive> Archive::open(const Path& folder, Disk& disk, Retention retention, SegmentId witnessed) {
   return open_in(folder, folder, disk, retention, witnessed).and_then([&](Archive archive) {
     // A server with partners writes nothing while its disk is full, so it cannot wait for the next chunk.
-    if (retention.keep_bytes) prune_archive(folder, *retention.keep_bytes, Zeros::kLeaveOut).or_else(warn);
+    if (retention.keep_bytes) {
+      if (has_uncounted_events(folder)) note_ordinals(folder);
+      prune_archive(folder, *retention.keep_bytes, Zeros::kLeaveOut).or_else(warn);
+    }
     compact_index(folder);
     return read_high_water(folder).map([&](const HighWater& water) {
       archive.high_water_ = water;
@@ -137,8 +139,7 @@ void Archive::note_long_break(const Segment& next) const {
   const std::set<SegmentId> ends = read_notes(root_).value_or(Notes{}).ends;
   const auto end = ends.lower_bound(next.previous);
   if (end != ends.end() && next.previous < *end && *end < next.id) return;
-  if (longest_lull(root_, *before, next.born) > kLongestBreak)
-    write_note(root_, NoteKind::kBreak, next.previous).or_else(warn);
+  if (silence_in(root_)(*before, next.born)) write_note(root_, NoteKind::kBreak, next.previous).or_else(warn);
 }
 
 Result<> Archive::note_stop() {

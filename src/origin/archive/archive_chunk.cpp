@@ -253,6 +253,8 @@ Path chunk_path(const Path& folder, SegmentId first, Salt salt) {
 
 SegmentId first_in_chunk(const Path& path) { return std::strtoll(path.filename().c_str(), nullptr, 10); }
 
+bool names_runs(const Path& path) { return path.stem().string().ends_with(kFormat); }
+
 std::optional<EventTime> birth_in_chunk(const Path& path) {
   const Fd file{::open(path.c_str(), O_RDONLY | O_CLOEXEC)};
   std::array<std::uint8_t, kMagic.size() + kTagBytes + kFieldBytes> head{};

@@ -60,6 +60,8 @@ inline constexpr SegmentId kAllSynced = INT64_MAX;
 
 Path chunk_path(const Path& folder, SegmentId first, Salt salt);
 SegmentId first_in_chunk(const Path& path);
+// Whether it is of format 4.
+bool names_runs(const Path& path);
 // That of its first record, whose tag is not checked.
 std::optional<EventTime> birth_in_chunk(const Path& path);
 // Of one folder, oldest first.

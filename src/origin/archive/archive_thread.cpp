@@ -15,6 +15,17 @@ bool continues_run(const Segment& next, SegmentId last, EventTime last_born, Ter
   return next.id == last + 1 && next.run.term == term && next.born - last_born <= kLongestBreak;
 }
 
+// A new folder that follows an ended event counts its own from 1.
+Segment with_event_of(const KeyMark& mark, Segment first) {
+  const HighWater& found = mark.found();
+  const bool has_ended = found.number <= mark.ended();
+  if (found.event.ordinal <= first.run.event.ordinal || (has_ended && first.joint == Joint::kBeginsArchive))
+    return first;
+  first.run.event = found.event;
+  first.known.born = has_ended ? EventTime{} : found.time.value_or(EventTime{});
+  return first;
+}
+
 }  // namespace
 
 ArchiveThread::ArchiveThread(Archive archive, KeyMark mark)
@@ -51,7 +62,7 @@ void ArchiveThread::run(const std::stop_token& stop) {
   Result<> outcome;
   while (outcome) {
     auto batch = wait_for_batch(stop);
-    if (stop.stop_requested()) return void(archive_.note_stop().or_else(warn));
+    if (stop.stop_requested()) return note_stop();
     commit_began_ = host_now();
     outcome = commit(std::move(batch));
     commit_ended_ = host_now();
@@ -61,6 +72,13 @@ void ArchiveThread::run(const std::stop_token& stop) {
   const std::lock_guard lock{mutex_};
   health_ = outcome;
   eventfd_write(news_.get(), 1);
+}
+
+// With the seal, the folder stays whole when it is moved or copied, and so becomes another disk.
+void ArchiveThread::note_stop() {
+  archive_.note_stop().or_else(warn);
+  if (const Term term = own_term_; term != 0)
+    write_note(archive_.root(), NoteKind::kSeal, run_.term == term ? last_ : 0, term).or_else(warn);
 }
 
 std::vector<Segment> ArchiveThread::wait_for_batch(const std::stop_token& stop) {
@@ -81,7 +99,7 @@ Result<> ArchiveThread::assign_run(std::span<Segment> batch) {
   if (last_ < 0 || !continues_run(first, last_, last_born_, run_.term)) {
     // Another origin's numbers may lie in between. Readers merge by chunk.
     if (last_ >= 0 && first.id > last_) archive_.end_chunk();
-    const auto event = choose_event(archive_.root(), first);
+    const auto event = choose_event(archive_.root(), with_event_of(mark_, first));
     if (!event) return fail("{}", event.error());
     run_ = {first.id, first.run.term, *event};
   }

@@ -25,6 +25,8 @@ class ArchiveThread {
 
   // The segment's run and the key's mark keep `term`.
   void store(Segment segment, Term term = 0);
+  // This process was the only origin of that term, so a clean stop may seal it.
+  void seal_at_stop(Term term) { own_term_ = term; }
   // Those that have become durable, in order. After a failure no more come.
   [[nodiscard]] Result<std::vector<Stored>> take_stored();
 
@@ -38,6 +40,7 @@ class ArchiveThread {
  private:
   void run(const std::stop_token& stop);
   std::vector<Segment> wait_for_batch(const std::stop_token& stop);
+  void note_stop();
   Result<> commit(std::vector<Segment> batch);
   Result<> assign_run(std::span<Segment> batch);
 
@@ -51,6 +54,7 @@ class ArchiveThread {
   std::size_t pending_bytes_ = 0;
   // Shared.
   Fd news_;
+  std::atomic<Term> own_term_ = 0;
 
   std::atomic<Instant> commit_began_ = kNever;
   std::atomic<Instant> commit_ended_ = kLongAgo;

@@ -1,134 +1,201 @@
 #include "origin/archive/catalog.h"
 
-#include <fcntl.h>
+#include <algorithm>
+#include <ranges>
 
-#include <sstream>
-
-#include "origin/archive/kept/files.h"
+#include "origin/archive/old_formats.h"
 
 namespace mixcast {
 namespace {
 
-// An End may be dated this much before the last segment that belongs to it.
-constexpr Duration kDatingDoubt = 1s;
+// A standby that was away when its partner's input ended goes on within this time, if its own input does.
+constexpr Duration kLongestRelief = 1min;
 
-using Chunks = std::span<const ChunkSummary>;
-
-std::string name_of(const RunNote& note) {
-  const auto& [first, term, event] = note.run;
-  return fmt::format("{}-{:016x}-{:015}-{}-{}.run", event.ordinal, event.random, first, term,
-                     note.began.time_since_epoch() / 1ms);
+// Whether a run with higher numbers shows that the event was not over. Its origin had missed the end, and has
+// gone on with input from before it, or with the very next packet.
+bool takes_back(const StoredRun& run, const Catalog::Entry& event) {
+  const auto& [last, time] = *event.end;
+  if (!time || run.follows_end()) return false;
+  if (run.is_gone()) return run.id.event == event.id && run.began <= *time + kLongestRelief;
+  if (run.previous == 0 || run.previous > last) return false;
+  return run.joint == Joint::kExact ||
+         (run.previous < last && run.began <= std::min(*time, event.last_born + kLongestBreak));
 }
 
-std::optional<RunNote> parse_name(std::string name) {
-  std::ranges::replace(name, '-', ' ');
-  std::istringstream fields{name};
-  RunId run;
-  std::int64_t ms = 0;
-  fields >> run.event.ordinal >> std::hex >> run.event.random >> std::dec >> run.first >> run.term >> ms;
-  if (!fields || (run.first | ms) >> 48 != 0) return std::nullopt;
-  return RunNote{run, EventTime{ms * 1ms}};
-}
-
-bool follows_end(const Segment& first) {
-  return first.previous != 0 && (first.joint == Joint::kBeginsEvent || first.joint == Joint::kFollowsEnd);
-}
-
-// Archives from before the notes have no record of their breaks.
-void add_breaks_inside(const ChunkSummary& chunk, std::set<SegmentId>& borders) {
-  if (chunk.last_born - chunk.head.born <= kLongestBreak) return;
-  const std::vector<Segment> all = read_chunk(chunk.file.path, chunk.file.synced).value_or(Chunk{}).segments;
-  for (std::size_t i = 1; i < all.size(); ++i) {
-    if (all[i].born - all[i - 1].born > kLongestBreak) borders.insert(all[i - 1].id);
+// Where pruned segments are here all the same, as in a backup that is added to now and then, the recording
+// begins with them, and what follows them is owed.
+void narrow_floors(Numbers& pruned, std::span<const StoredRun> runs) {
+  for (const auto& floor : Numbers{pruned}) {
+    const auto run = std::ranges::lower_bound(runs, first(floor), {}, &StoredRun::last);
+    if (run != runs.end() && run->first <= last(floor))
+      pruned -= from_to(std::max(run->first, first(floor)), last(floor));
   }
-}
-
-// Formats 1 to 3 store no ordinals, so their events are counted by the ends and breaks between them.
-std::uint32_t count_old_events(const Path& folder, Chunks chunks, const Notes& notes, SegmentId newest) {
-  std::set<SegmentId> borders = notes.ends;
-  borders.insert(notes.breaks.begin(), notes.breaks.end());
-  for (const ChunkSummary* before = nullptr; const ChunkSummary& chunk : chunks) {
-    const Segment& head = chunk.head;
-    if (follows_end(head)) borders.insert(head.previous);
-    if (head.joint == Joint::kExact)
-      std::erase_if(borders, [&](SegmentId end) { return head.previous <= end && end < head.id; });
-    if (before != nullptr && head.born - before->last_born > kLongestBreak &&
-        longest_lull(folder, before->last_born, head.born) > kLongestBreak)
-      borders.insert(before->last);
-    add_breaks_inside(chunk, borders);
-    before = &chunk;
-  }
-  borders.insert(newest);
-  return borders.size();
-}
-
-// Whether an event was ended between that chunk and `next`. An exact splice takes an end back.
-bool was_ended(Chunks chunks, const ChunkSummary& newest, const Segment& next, const Notes& notes) {
-  if (next.joint == Joint::kExact) return false;
-  // A server that ran a show alone may have numbered it below the end of an earlier event.
-  const auto is_earlier = [&](const ChunkSummary& each) {
-    return each.head.id <= next.previous && next.previous <= each.last &&
-           each.head.run.event != newest.head.run.event;
-  };
-  if (follows_end(next) && next.previous >= newest.head.run.first && !notes.is_pruned(next.previous) &&
-      std::ranges::none_of(chunks, is_earlier))
-    return true;
-  if (notes.ends.contains(newest.last) && next.previous >= newest.last) return true;
-  const std::set<EventTime> times = notes.times_of_ends();
-  const auto time = times.lower_bound(std::max(newest.head.born, newest.last_born - kDatingDoubt));
-  return time != times.end() && *time < next.born;
-}
-
-EventId choose_among(const Path& folder, Chunks chunks, const Notes& notes, const Segment& first) {
-  std::uint32_t highest = 0;
-  for (const RunNote& note : read_run_notes(folder)) highest = std::max(highest, note.run.event.ordinal);
-  for (const ChunkSummary& chunk : chunks) highest = std::max(highest, chunk.head.run.event.ordinal);
-  const std::uint64_t random = Reader{fresh_seed()}.u64() | 1;
-  // A disk may have heard of the ends of events that it has missed.
-  const auto after_missed = [&](SegmentId last) {
-    return static_cast<std::uint32_t>(std::distance(notes.ends.upper_bound(last), notes.ends.end()));
-  };
-  if (chunks.empty()) return {std::max(highest, after_missed(0)) + 1, random};
-
-  const ChunkSummary& newest = *std::ranges::max_element(chunks, {}, [](const ChunkSummary& each) {
-    return std::pair{each.last_born, each.last};
-  });
-  EventId current = newest.head.run.event;
-  const bool is_counted = current.ordinal == 0;
-  if (is_counted) current = {std::max(highest, count_old_events(folder, chunks, notes, newest.last)), random};
-  const bool was_silent = first.born - newest.last_born > kLongestBreak &&
-                          longest_lull(folder, newest.last_born, first.born) > kLongestBreak;
-  if (!was_silent && !was_ended(chunks, newest, first, notes)) return current;
-
-  // The first end from the highest stored number on is that of an event which is here.
-  const SegmentId top = std::ranges::max(chunks, {}, &ChunkSummary::last).last;
-  const std::uint32_t missed = is_counted ? 0 : std::max(after_missed(top - 1), 1U) - 1;
-  return {std::max(highest, current.ordinal + missed) + 1, random};
 }
 
 }  // namespace
 
-Result<> write_run_note(const Path& folder, const RunNote& note) {
-  const Path path = folder / name_of(note);
-  if (Fd{::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644)}) return {};
-  return fail_errno("cannot write {}", path.string());
+bool StoredRun::follows_end() const {
+  return previous != 0 && (joint == Joint::kBeginsEvent || joint == Joint::kFollowsEnd);
 }
 
-std::set<RunNote> read_run_notes(const Path& folder) {
-  std::set<RunNote> notes;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry{folder, error}, end; entry != end; entry.increment(error)) {
-    if (entry->path().extension() != ".run") continue;
-    if (const auto note = parse_name(entry->path().stem())) notes.insert(*note);
+bool StoredRun::had_no_partners() const {
+  return joint == Joint::kBeginsEvent || joint == Joint::kRestarts || joint == Joint::kBeginsArchive;
+}
+
+void StoredRuns::add(const Segment& head, SegmentId last, EventTime last_born) {
+  const auto leads_to_head = [&](const StoredRun& run) {
+    return head.id == run.last + 1 && head.joint == Joint::kUnsaid && head.known.number == 0 &&
+           head.run.first == run.id.first && std::chrono::abs(head.born - run.last_born) <= kLongestBreak;
+  };
+  if (all.empty() || (head.id > all.back().last && !leads_to_head(all.back()))) {
+    all.push_back({.id{head.run.first, term_of(head), head.run.event},
+                   .first = head.id,
+                   .began = head.born,
+                   .previous = head.previous,
+                   .joint = head.joint,
+                   .known = head.known});
   }
-  return notes;
+  if (last > all.back().last) std::tie(all.back().last, all.back().last_born) = std::pair{last, last_born};
 }
 
-Result<EventId> choose_event(const Path& folder, const Segment& first) {
-  return summarize_archive(folder).and_then([&](const std::vector<ChunkSummary>& chunks) {
-    return read_notes(folder).map(
-        [&](const Notes& notes) { return choose_among(folder, chunks, notes, first); });
+// Before format 4 a chunk could go on through a break.
+void StoredRuns::add(const ChunkSummary& chunk) {
+  if (chunk.head.run.first != 0 || chunk.last_born - chunk.head.born <= kLongestBreak)
+    return add(chunk.head, chunk.last, chunk.last_born);
+  for (const Segment& segment : read_chunk(chunk.file.path, chunk.file.synced).value_or(Chunk{}).segments) {
+    if (chunk.head.id <= segment.id && segment.id <= chunk.last) add(segment);
+  }
+}
+
+Catalog::Catalog(StoredRuns runs, Notes notes, const std::set<RunNote>& run_notes, const Silence& silence)
+    : runs_(std::move(runs.all)),
+      notes_(std::move(notes)),
+      ends_(notes_.ends),
+      times_(notes_.times_of_ends()) {
+  narrow_floors(notes_.pruned, runs_);
+  add_noted(run_notes);
+  std::multimap<EventTime, StoredRun*> by_time;
+  for (StoredRun& run : runs_) {
+    if (run.follows_end()) ends_.insert(run.previous);
+    by_time.emplace(run.began, &run);
+  }
+  const auto ends = find_ends();
+  std::map<SegmentId, std::size_t> events_of_runs;
+  for (StoredRun* run : std::views::values(by_time)) {
+    if (const auto known = events_of_runs.find(run->id.first); known != events_of_runs.end()) {
+      run->event = known->second;
+    } else {
+      if (!continues_event(*run, silence)) begin_event(*run);
+      run->event = events_.size() - 1;
+    }
+    if (run->id.first != 0) events_of_runs.emplace(run->id.first, run->event);
+    Entry& event = events_[run->event];
+    event.last_born = std::max(event.last_born, run->last_born);
+    event.highest = std::max({event.highest, run->first, run->last});
+    for (auto [each, beyond] = ends.equal_range(run); each != beyond; ++each) end_event(*run, each->second);
+  }
+}
+
+const StoredRun* Catalog::run_below(SegmentId number) const {
+  const auto above = std::ranges::upper_bound(runs_, number, {}, &StoredRun::first);
+  return above == runs_.begin() ? nullptr : &above[-1];
+}
+
+const StoredRun* Catalog::holder_of(SegmentId number) const {
+  const StoredRun* run = run_below(number);
+  return run != nullptr && number <= run->last ? run : nullptr;
+}
+
+const StoredRun* Catalog::run_towards(SegmentId number) const {
+  const StoredRun* run = run_below(number);
+  return run == nullptr || has_border(std::max(run->first, run->last), number - 1) ? nullptr : run;
+}
+
+bool Catalog::has_border(SegmentId first, SegmentId last) const {
+  return std::ranges::any_of(std::array{&ends_, &notes_.breaks}, [&](const std::set<SegmentId>* borders) {
+    const auto next = borders->lower_bound(first);
+    return next != borders->end() && *next <= last;
   });
+}
+
+bool Catalog::ended_between(EventTime from, EventTime to) const {
+  const auto time = times_.lower_bound(from);
+  return time != times_.end() && *time < to;
+}
+
+bool Catalog::overruns(SegmentId number, EventTime born) const {
+  const StoredRun& run = *run_below(number);
+  const std::optional<End>& end = events_[run.event].end;
+  return !includes_overruns_ && end && end->time && born > *end->time && run.id.term != 0 &&
+         (number > end->last || run_below(end->last) != &run);
+}
+
+void Catalog::add_noted(const std::set<RunNote>& run_notes) {
+  std::map<SegmentId, RunNote> noted;
+  for (const RunNote& note : run_notes) noted.emplace(note.run.first, note);
+  // The records of formats 1 to 3 name no run, so the converter's notes do.
+  for (StoredRun& run : runs_) {
+    const auto above = noted.upper_bound(run.first);
+    if (run.id.first == 0 && above != noted.begin() && std::prev(above)->second.run.event.random == 0)
+      run.id.event = std::prev(above)->second.run.event;
+  }
+  std::erase_if(noted, [&](const auto& each) { return holder_of(each.first) != nullptr; });
+  for (const auto& [first, note] : noted) runs_.push_back({note.run, first, -1, note.began, note.began});
+  std::ranges::sort(runs_, {}, &StoredRun::first);
+}
+
+// Each end, under the run that it ends.
+std::multimap<const StoredRun*, Catalog::End> Catalog::find_ends() const {
+  std::multimap<const StoredRun*, End> ends;
+  for (const SegmentId last : ends_) {
+    const StoredRun* ended = run_towards(last);
+    const Note* note = notes_.find_end(last);
+    for (const StoredRun& run : runs_) {
+      if (note != nullptr && note->event.random != 0 && run.id.event == note->event && run.first <= last &&
+          holder_of(last) == nullptr)
+        ended = &run;
+    }
+    ends.emplace(ended, End{last, note != nullptr ? std::optional{note->time} : std::nullopt});
+  }
+  return ends;
+}
+
+bool Catalog::continues_event(const StoredRun& run, const Silence& silence) {
+  if (events_.empty()) return false;
+  Entry& event = events_.back();
+  if (!event.end) {
+    // A long gap inside one id is a loss. Another id alone splits nothing, since a blind server draws one.
+    return (run.id.event.ordinal != 0 && run.id.event == event.id) ||
+           run.began - event.last_born <= kLongestBreak || (silence && !silence(event.last_born, run.began));
+  }
+  if (run.first <= event.end->last) return run.began <= event.end->time.value_or(event.last_born);
+  if (!takes_back(run, event)) return false;
+  times_.erase(*event.end->time);
+  event.end.reset();
+  return true;
+}
+
+// An event that has no id yet is counted, and so are those before it that have left only a border.
+void Catalog::begin_event(const StoredRun& run) {
+  EventId id = run.id.event;
+  if (id.ordinal == 0) {
+    const Entry before = events_.empty() ? Entry{} : events_.back();
+    std::set<SegmentId> borders = ends_;
+    borders.insert(notes_.breaks.begin(), notes_.breaks.end());
+    id.ordinal = before.id.ordinal + 1 + std::ranges::count_if(borders, [&](SegmentId last) {
+                   return before.highest < last && last < run.first && run_towards(last) == nullptr;
+                 });
+  }
+  events_.push_back({id, run.began, run.last_born});
+}
+
+// An end that an earlier version stored has its time in a note of its own.
+void Catalog::end_event(const StoredRun& run, End end) {
+  const auto time = times_.lower_bound(
+      end.last < run.last ? run.began : std::max(run.began, run.last_born - kLongestRelief));
+  if (!end.time && time != times_.end()) end.time = *time;
+  std::optional<End>& known = events_[run.event].end;
+  if (!known || known->last < end.last) known = end;
 }
 
 }  // namespace mixcast

@@ -3,7 +3,7 @@
 #include <ranges>
 #include <set>
 
-#include "origin/archive/events.h"
+#include "origin/archive/catalog.h"
 #include "origin/join/clocks.h"
 #include "origin/join/sequence.h"
 
@@ -124,15 +124,16 @@ class Draft {
     if (last_ == nullptr) return false;
     const Version& best = moment.best();
     const Log& run = *best.piece().log;
+    const auto step = order_.step(*last_, moment);
+    const bool skips = step > std::max(best.strip->longest_step, last_->best().strip->longest_step);
     if (run.published() && joiner::is_spliced_exactly(run)) {
       const Spot start = takes_.start_of(run);
       const bool opens_run =
           best.picture <= start.take->pictures.data() + start.take->pictures_before(start.position);
       if (opens_run && (end_ == takes_.end_of(run.previous) || end_ == Spot{start.take, best.picture->begin}))
-        return true;
+        return !skips;
     }
-    const auto step = order_.step(*last_, moment);
-    return step > 0 && step <= std::max(best.strip->longest_step, last_->best().strip->longest_step);
+    return step > 0 && !skips;
   }
 
   void copy(Spot from, std::int64_t to, bool goes_on) {

@@ -125,15 +125,6 @@ Result<> mark_alone(const Path& folder) {
   return fail_errno("cannot write {}", path.string());
 }
 
-void close_old_terms(const Path& folder, const HighWater& stored, const HighWater& marked) {
-  const auto evidence = read_evidence(folder);
-  if (!evidence || evidence->company != Evidence::Company::kUnsaid || stored.term == 0) return;
-  // After a handover the numbers are still the earlier term's.
-  const Term last = marked.number == stored.number ? std::max(stored.term, marked.term) : stored.term;
-  for (Term term = stored.term; term <= last; ++term)
-    write_note(folder, NoteKind::kClosed, stored.number, term).or_else(warn);
-}
-
 Result<Evidence> read_evidence(const Path& folder) {
   Evidence evidence{.vouched = is_vouched_for(folder)};
   evidence.company = is_there(folder / kAlone)   ? Evidence::Company::kAlone

@@ -39,9 +39,6 @@ Result<> notice_restore(const Path& folder, Disk& disk);
 // Marks the archive as that of an origin without partners, whose end needs nobody's word.
 Result<> mark_alone(const Path& folder);
 
-// Earlier versions kept no account of terms. `marked` is by the key's mark.
-void close_old_terms(const Path& folder, const HighWater& stored, const HighWater& marked);
-
 // All that an archive's folder knows beside its segments.
 struct Evidence {
   enum class Company { kUnsaid, kAlone, kPartners };

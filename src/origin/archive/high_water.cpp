@@ -2,26 +2,22 @@
 
 #include <ranges>
 
-#include "origin/archive/archive_chunk.h"
+#include "origin/archive/old_formats.h"
 
 namespace mixcast {
-
-Term term_of(const Segment& segment) {
-  return segment.run.term != 0 ? segment.run.term : term_of(segment.id, segment.born);
-}
 
 void HighWater::add(const Segment& segment) {
   const Term its_term = term_of(segment);
   // A number that seems ahead of its birth may be a day behind it, in the next term.
   const EventTime numbered = its_term == 0 ? time_of(segment.id, 0) : segment.born;
   time = std::max(time, std::optional{std::max(segment.born, numbered)});
-  born = std::max(born, segment.born);
+  if (segment.born >= born) std::tie(born, event) = std::pair{segment.born, segment.run.event};
   if (segment.id > number) std::tie(number, term) = std::pair{segment.id, its_term};
 }
 
 void HighWater::add(const HighWater& other) {
   *this = {std::max(number, other.number), std::max(term, other.term), std::max(time, other.time),
-           std::max(born, other.born)};
+           std::max(born, other.born), other.event.ordinal > event.ordinal ? other.event : event};
 }
 
 Result<HighWater> read_high_water(const Path& folder) {

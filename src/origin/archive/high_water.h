@@ -6,10 +6,6 @@
 
 namespace mixcast {
 
-// The term in which it was stored. Formats 1 to 3 do not say, so there it is the lowest that the number
-// allows.
-[[nodiscard]] Term term_of(const Segment& segment);
-
 // How far an event's numbering is known to have come. A new run must begin beyond all three.
 struct HighWater {
   SegmentId number = 0;
@@ -17,6 +13,7 @@ struct HighWater {
   // No segment's birth is beyond it, nor any number of term 0, read as a time.
   std::optional<EventTime> time;
   EventTime born;  // The latest birth.
+  EventId event;   // Of that segment.
 
   void add(const Segment& segment);
   void add(const HighWater& other);

@@ -20,7 +20,8 @@ KeyMark::KeyMark(const Path& key_file, const ChannelId& channel)
   // Earlier versions wrote only the time.
   std::istringstream fields{line.substr(prefix_.size())};
   if (std::int64_t us = 0; fields >> us && us != 0) found_.time = EventTime{Duration{us}};
-  fields >> found_.number >> found_.term >> ended_ >> lent_;
+  fields >> found_.number >> found_.term >> ended_ >> lent_ >> found_.event.ordinal >> std::hex >>
+      found_.event.random;
 }
 
 std::optional<KeyMark> KeyMark::beside(const Path& key_file) {
@@ -46,9 +47,10 @@ void KeyMark::advance(HighWater reached) {
   if (!first && !*file_) return;
   if (first) file_.emplace(::open(path_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
   // Always as long, so that each covers the last.
-  const std::string line = fmt::format("{}{:020} {:015} {:010} {:015} {:d}\n", prefix_,
-                                       reached.time.value_or(EventTime{}).time_since_epoch().count(),
-                                       reached.number, reached.term, ended_, lent_);
+  const std::string line =
+      fmt::format("{}{:020} {:015} {:010} {:015} {:d} {:010} {:016x}\n", prefix_,
+                  reached.time.value_or(EventTime{}).time_since_epoch().count(), reached.number, reached.term,
+                  ended_, lent_, reached.event.ordinal, reached.event.random);
   Disk disk;
   if (*file_ && disk.write(*file_, 0, Bytes{line.begin(), line.end()}) &&
       (!first || (disk.sync(*file_) && disk.sync_entry(path_))))

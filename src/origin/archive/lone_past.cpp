@@ -1,7 +1,6 @@
 #include "origin/archive/lone_past.h"
 
-#include "origin/archive/archive_reader.h"
-#include "origin/archive/chain.h"
+#include "origin/archive/catalog.h"
 
 namespace mixcast {
 
@@ -21,12 +20,9 @@ SegmentId LonePast::end_before(SegmentId next, const Path& folder) const {
   const SegmentId own = last_before(next);
   if (own == last() || notes.ends.contains(own)) return own;
   // A later term may have gone on with an event that had partners.
-  const auto end = notes.ends.lower_bound(stored);
-  Chain chain;
-  bool has_stored = false;
-  const auto add = [&](const Segment& segment) { return chain.add(segment), has_stored = true, Result<>{}; };
-  std::ignore = read_archive(folder, add, {end == notes.ends.begin() ? 0 : *std::prev(end) + 1, stored});
-  return has_stored && chain.was_published_alone(stored) ? own : last();
+  const auto catalog = read_catalog(folder);
+  const StoredRun* run = catalog ? catalog->holder_of(stored) : nullptr;
+  return run != nullptr && run->had_no_partners() ? own : last();
 }
 
 Result<> LonePast::note_loss(const Path& folder) {

@@ -2,32 +2,40 @@
 
 #include <fcntl.h>
 
+#include <sstream>
+
 #include "origin/archive/disk.h"
 
 namespace mixcast {
 namespace {
 
-constexpr std::array kExtensions{".end",  ".stop",   ".reached", ".break", ".floor", ".began",
-                                 ".open", ".closed", ".over",    ".time",  ".leave", ".ahead"};
+constexpr std::array kExtensions{".end",   ".stop",  ".reached", ".break",  ".floor",
+                                 ".began", ".open",  ".closed",  ".over",   ".time",
+                                 ".leave", ".ahead", ".seen",    ".cutoff", ".met"};
 
-Path path_of(const Path& folder, const Note& note) {
-  const SegmentId second = note.kind == NoteKind::kFloor ? note.from : note.term;
-  return folder / fmt::format("{:015}{}{}", note.number, second == 0 ? "" : fmt::format("-{}", second),
-                              kExtensions[static_cast<std::size_t>(note.kind)]);
+Path path_of(const Path& folder, const Note& note) { return folder / name_of(note); }
+
+std::optional<Note> parse_name(const Path& file) {
+  const auto found = std::ranges::find(kExtensions, file.extension().string());
+  if (found == kExtensions.end()) return std::nullopt;
+  std::string name = file.stem();
+  std::ranges::replace(name, '-', ' ');
+  Note note{static_cast<NoteKind>(found - kExtensions.begin())};
+  SegmentId second = 0;
+  std::int64_t ms = 0;
+  std::istringstream{name} >> note.number >> second >> ms >> note.event.ordinal >> std::hex >>
+      note.event.random;
+  if ((note.number == 0 && second == 0) || (note.number | ms) >> 48 != 0) return std::nullopt;
+  note.kind == NoteKind::kFloor ? void(note.from = second) : void(note.term = static_cast<Term>(second));
+  note.time = EventTime{ms * 1ms};
+  return note;
 }
 
 Result<std::vector<Note>> list_notes(const Path& folder) {
   std::vector<Note> notes;
   std::error_code error;
   for (std::filesystem::directory_iterator entry{folder, error}, end; entry != end; entry.increment(error)) {
-    const auto found = std::ranges::find(kExtensions, entry->path().extension().string());
-    const std::string name = entry->path().filename();
-    char* rest = nullptr;
-    const SegmentId number = std::strtoll(name.c_str(), &rest, 10);
-    const SegmentId second = *rest == '-' ? std::strtoll(rest + 1, nullptr, 10) : 0;
-    if (found == kExtensions.end() || (number <= 0 && second <= 0)) continue;
-    Note& note = notes.emplace_back(Note{static_cast<NoteKind>(found - kExtensions.begin()), number});
-    note.kind == NoteKind::kFloor ? void(note.from = second) : void(note.term = static_cast<Term>(second));
+    if (const auto note = parse_name(entry->path())) notes.push_back(*note);
   }
   if (error) return fail("cannot read {}: {}", folder.string(), error.message());
   return notes;
@@ -49,6 +57,16 @@ std::vector<Note> join_floors(const Path& folder, Note& floor) {
 
 }  // namespace
 
+std::string name_of(const Note& note) {
+  const SegmentId second = note.kind == NoteKind::kFloor ? note.from : note.term;
+  std::string name = fmt::format("{:015}", note.number);
+  if (second != 0 || note.time != EventTime{}) name += fmt::format("-{}", second);
+  if (note.time != EventTime{})
+    name += fmt::format("-{}-{}-{:016x}", note.time.time_since_epoch() / 1ms, note.event.ordinal,
+                        note.event.random);
+  return name + kExtensions[static_cast<std::size_t>(note.kind)];
+}
+
 void Notes::add(const Note& note) {
   if (note.kind >= NoteKind::kBegan) {
     of_terms.insert(note);
@@ -56,6 +74,7 @@ void Notes::add(const Note& note) {
     pruned.add(from_to(note.from, note.number));
   } else {
     std::array{&ends, &stops, &reached, &breaks}[static_cast<std::size_t>(note.kind)]->insert(note.number);
+    if (note.kind == NoteKind::kEnd && note.time != EventTime{}) of_terms.insert(note);
   }
 }
 
@@ -65,10 +84,22 @@ std::optional<SegmentId> Notes::find(NoteKind kind, Term term) const {
   return note->number;
 }
 
+const Note* Notes::find_end(SegmentId last) const {
+  const auto note = of_terms.lower_bound({NoteKind::kEnd, last});
+  return note != of_terms.end() && note->kind == NoteKind::kEnd && note->number == last ? &*note : nullptr;
+}
+
+std::vector<Note> Notes::cuts_off() const {
+  std::vector<Note> notes{of_terms.lower_bound({NoteKind::kCutOff}), of_terms.lower_bound({NoteKind::kMet})};
+  std::erase_if(notes, [&](const Note& each) { return of_terms.contains({NoteKind::kMet, each.number}); });
+  return notes;
+}
+
 std::set<EventTime> Notes::times_of_ends() const {
   std::set<EventTime> times;
   for (const Note& note : of_terms) {
     if (note.kind == NoteKind::kTime && note.number < Duration::max() / 1ms) times.emplace(note.number * 1ms);
+    if (note.kind == NoteKind::kEnd) times.insert(note.time);
   }
   return times;
 }

@@ -4,11 +4,14 @@
 #include <optional>
 #include <set>
 
+#include "base/segment.h"
 #include "base/term.h"
 #include "platform/os/system.h"
 
-// What an archive records beside its segments: facts about a segment's number. Each is an empty file named
-// NUMBER.KIND, so it cannot rot or tear, and a full disk seldom refuses it. docs/archive.md has the model.
+// What an archive records beside its segments. Each note is an empty file named
+// NUMBER[-TERM[-MILLISECOND-ORDINAL-ID]].KIND, so it cannot rot or tear, and a full disk seldom refuses it.
+// docs/spec/recording.md has the model.
+
 namespace mixcast {
 
 // Numbers are consecutive within a run, so this is a few intervals however long the event.
@@ -24,15 +27,18 @@ enum class NoteKind {
   kReached,  // An origin that started learned that this segment had been stored, and did not find it.
   kBreak,    // Nothing came for so long after this segment that the next begins another event.
   kFloor,    // All up to this number was pruned on request. If not from 0, it is named NUMBER-FROM.floor.
-  // These are about a term too, and named NUMBER-TERM.KIND. origin/failover/term_notes.h explains them.
+  // origin/failover/seals.h explains the rest.
   kBegan,  // This disk has stood for it. The number is the disk's.
   kOpen,   // It was replaced when this segment was the highest known, and may have gone on. After an end: one
            // more.
-  kClosed,  // It has published nothing beyond this segment.
-  kOver,    // Its server was back, without that disk, at this millisecond of the event clock.
+  kSeal,   // It has published nothing beyond this segment.
+  kOver,   // Its server was back, without that disk, at this millisecond of the event clock.
   kTime,  // Of no term: an event was ended at this millisecond. That places kept input, which has no numbers.
-  kLeave,  // It is open, and etcd may have given it leave to publish from one disk. The number is as there.
-  kAhead,  // It is open, and had input beyond this segment, at which its successor ended the event.
+  kLeave,   // It is open, and etcd may have given it leave to publish from one disk. The number is as there.
+  kAhead,   // It is open, and had input beyond this segment, at which its successor ended the event.
+  kSeen,    // A partner, etcd, a tracker or a viewer told of this segment, and it was not here.
+  kCutOff,  // From this millisecond on, a server may have been replaced without hearing of it.
+  kMet,     // Voids the kCutOff with this number.
 };
 
 struct Note {
@@ -40,12 +46,23 @@ struct Note {
   SegmentId number = 0;
   Term term = 0;
   SegmentId from = 0;  // Of a floor.
+  EventTime time;  // Of an end, or else the birth of that segment. Whole milliseconds, or zero if unknown.
+  EventId event;   // Of an end.
 
   bool operator==(const Note&) const = default;
   bool operator<(const Note& other) const {
-    return std::tie(term, kind, number, from) < std::tie(other.term, other.kind, other.number, other.from);
+    return std::tie(term, kind, number, from, time, event) <
+           std::tie(other.term, other.kind, other.number, other.from, other.time, other.event);
   }
 };
+
+// That of its file.
+[[nodiscard]] std::string name_of(const Note& note);
+
+inline Note end_note(SegmentId last, EventTime time, EventId event) {
+  return {
+      .kind = NoteKind::kEnd, .number = last, .time = floor<std::chrono::milliseconds>(time), .event = event};
+}
 
 struct Notes {
   std::set<SegmentId> ends;
@@ -54,7 +71,7 @@ struct Notes {
   std::set<SegmentId> breaks;
   // Not simply all below a number: a server that has missed a term may run a later show with lower ones.
   Numbers pruned;
-  std::set<Note> of_terms;
+  std::set<Note> of_terms;  // Also the ends that have a time.
 
   void add(const Note& note);
   void add(NoteKind kind, SegmentId number, Term term = 0) { add({kind, number, term}); }
@@ -64,6 +81,10 @@ struct Notes {
   [[nodiscard]] std::set<EventTime> times_of_ends() const;
   // The number in such a note of that term.
   [[nodiscard]] std::optional<SegmentId> find(NoteKind kind, Term term) const;
+  // The earliest end at that segment that has a time, or null.
+  [[nodiscard]] const Note* find_end(SegmentId last) const;
+  // Those that are not void.
+  [[nodiscard]] std::vector<Note> cuts_off() const;
   [[nodiscard]] SegmentId last_end() const { return ends.empty() ? 0 : *ends.rbegin(); }
   // Whether a disk with these notes ends inside an event.
   [[nodiscard]] bool inside_event(SegmentId highest_stored) const { return highest_stored > last_end(); }

@@ -3,7 +3,7 @@
 #include <fcntl.h>
 
 #include "origin/archive/kept/files.h"
-#include "origin/archive/notes.h"
+#include "origin/archive/old_formats.h"
 
 namespace mixcast {
 namespace {
@@ -24,7 +24,7 @@ std::vector<Segment> segments_in(const ChunkFile& file) {
 bool is_other_term(const ChunkFile& file, const ChunkFile& next) {
   const auto ours = birth_in_chunk(file.path), theirs = birth_in_chunk(next.path);
   return is_new_term(file.first, next.first) ||
-         (ours && theirs && term_of(file.first, *ours) < term_of(next.first, *theirs));
+         (ours && theirs && is_new_term(file.first + (*theirs - *ours) / 1ms, next.first));
 }
 
 // Hands out an archive's chunks, oldest first. That is by their numbers, but for a server that has missed a
@@ -75,7 +75,7 @@ SegmentId floor_over(const ChunkFile& file, const ChunkFile& next) {
   if (ours.empty()) return floor;
   if (const auto theirs = jumps ? segments_in(next) : std::vector<Segment>{}; !theirs.empty()) {
     const Segment& after = theirs.front();
-    const SegmentId by_then = number_at(after.born, term_of(ours.back().id, ours.back().born));
+    const SegmentId by_then = number_at(after.born, term_of(ours.back()));
     floor = std::min(floor, std::max({by_then, after.previous, after.known.number}));
   }
   return std::max(floor, ours.back().id);

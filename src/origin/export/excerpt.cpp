@@ -77,7 +77,6 @@ Result<EventTime> parse_time(const std::string& text, Events events, EventTime i
 // With `by_time_alone` it also answers for whatever may be missing between `from` or `to` and those events.
 Result<ClipRange> between(Events events, EventTime from, EventTime to, bool by_time_alone) {
   std::optional<ClipRange> range;
-  SegmentId highest = 0;  // A later event may have lower numbers.
   for (const Event& event : events) {
     if (event.last_born < from || event.began() > to || from >= to) continue;
     const auto& keyframes = event.keyframes;
@@ -87,17 +86,14 @@ Result<ClipRange> between(Events events, EventTime from, EventTime to, bool by_t
       const bool is_before = first == keyframes.begin();
       const Place begin = is_before ? first->at : first[-1].at;
       range = {.begin = begin, .asked = {.edge = is_before ? event.edge : begin.clip}};
-      if (!by_time_alone || !is_before) range->asked.numbers.first = event.numbers.first;
+      if (!by_time_alone || !is_before) range->asked.first_slot = event.first_slot;
     }
     range->end = beyond == keyframes.end() ? event.end : beyond->at;
     range->asked.far_edge = range->end.clip;
-    if (event.published())
-      range->asked.numbers.first = std::min(range->asked.numbers.first, event.numbers.first);
-    if (event.ended()) highest = std::max(highest, event.numbers.last);
-    range->asked.numbers.last = std::max(highest, event.numbers.last);
+    range->asked.last_slot = event.last_slot;
     if (beyond != keyframes.end() || !by_time_alone || (to <= event.last_born && event.ended())) continue;
     range->asked.far_edge = &event == &events.back() ? SIZE_MAX : (&event)[1].keyframes.front().at.clip;
-    range->asked.numbers.last = SegmentRange{}.last;
+    range->asked.last_slot = SIZE_MAX;
   }
   if (range) return *range;
   return fail("nothing was recorded in that time; the recording runs from {} to {}",
@@ -121,13 +117,8 @@ Result<ClipRange> Excerpt::find_in(Events all, const EditList& list) const {
       range.is_only_kept = !event.empty() && !chosen.published();
       range.is_open_ended = to.empty() && range.end.fill == list.fills.size();
       if (parse_offset(from) || parse_offset(to))
-        range.opening = {chosen.edge, chosen.keyframes.front().at.clip, chosen.numbers};
-      if (event == "last") range.later = {.edge = chosen.end.clip};
-      if (range.later)
-        range.later->numbers.first = chosen.ended() ? chosen.numbers.last + 1 : chosen.numbers.first;
-      // What follows the last event here may be the rest of it.
-      if (range.end.clip == all.back().end.clip && range.asked.numbers.last == SegmentRange{}.last)
-        range.asked.far_edge = SIZE_MAX;
+        range.opening = {chosen.edge, chosen.keyframes.front().at.clip, chosen.first_slot, chosen.last_slot};
+      if (event == "last") range.later = {.edge = chosen.end.clip, .first_slot = chosen.first_slot};
       return range;
     });
   });

@@ -2,23 +2,21 @@
 
 #include <string>
 
-#include "origin/archive/events.h"
+#include "origin/export/events.h"
 #include "platform/os/system.h"
 
 namespace mixcast {
 
-// Numbers that an export answers for, where they are missing before a clip from `edge` to `far_edge`.
+// The doubts that an export answers for: those in its slots, before a clip from `edge` to `far_edge`.
 struct Claim {
   std::size_t edge = 0;
   std::size_t far_edge = SIZE_MAX;
-  SegmentRange numbers;
+  EventSlot first_slot = 0;
+  EventSlot last_slot = SIZE_MAX;
 
-  [[nodiscard]] bool lacks(const Hole& hole) const {
-    return edge <= hole.before_clip && hole.before_clip <= far_edge && numbers.contains(hole.last_missing);
-  }
-  // Whether it reaches beyond the last of so many clips, to whatever was published after that.
-  [[nodiscard]] bool is_open(std::size_t clips) const {
-    return far_edge >= clips && numbers.last == SegmentRange{}.last;
+  [[nodiscard]] bool has(const Doubt& doubt) const {
+    return edge <= doubt.before_clip && doubt.before_clip <= far_edge && first_slot <= doubt.slot &&
+           doubt.slot <= last_slot;
   }
 };
 
@@ -33,8 +31,8 @@ struct ClipRange {
   bool is_open_ended = false;      // It asks for all that there is so far.
 
   [[nodiscard]] bool is_after_break(EventTime born) const { return began && born < *began - kLongestBreak; }
-  [[nodiscard]] bool lacks(const Hole& hole) const {
-    return asked.lacks(hole) || (later && later->lacks(hole));
+  [[nodiscard]] bool has(const Doubt& doubt) const {
+    return asked.has(doubt) || (later && later->has(doubt));
   }
 };
 

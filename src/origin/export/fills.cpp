@@ -1,48 +1,12 @@
 #include "origin/export/fills.h"
 
-#include "origin/archive/kept/redundancy.h"
+#include "media/skew.h"
+#include "origin/export/spare_losses.h"
 
 namespace mixcast {
 namespace {
 
-constexpr std::size_t kMostNamed = 3;
 constexpr const char* kRemoved = "kept input was removed during the export, which may succeed next time";
-
-bool ended_between(const Borders& borders, EventTime from, EventTime to) {
-  const auto time = borders.times.lower_bound(from);
-  return time != borders.times.end() && *time < to;
-}
-
-// Of a cut before the first clip. A lone origin's names the segment before it. With partners, it comes after
-// all that is gone if that ends with an event, and it was read after that end.
-bool is_pruned(const Held::Edge& cut, const EditList& list, const Borders& borders) {
-  if (cut.previous != 0 || list.begins_after == 0) return cut.previous < list.begins_after;
-  if (!borders.ends.contains(list.begins_after)) return !borders.breaks.contains(list.begins_after);
-  return ended_between(borders, cut.born, list.clips.front().born);
-}
-
-std::size_t clips_before(const Held::Edge& cut, std::span<const Clip> clips) {
-  const auto is_later = [&](const Clip& clip) {
-    return cut.previous != 0 ? clip.segment > cut.previous : clip.born > cut.born;
-  };
-  return std::ranges::find_if(clips, is_later) - clips.begin();
-}
-
-// Between two events, only the time of the first one's end tells whose it is.
-bool may_touch(const Held& lost, std::span<const Clip> clips, const ClipRange& range,
-               const Borders& borders) {
-  const std::size_t first = clips_before(lost.first, clips);
-  const std::size_t last = clips_before(lost.last, clips);
-  if (last < std::min(range.asked.edge, range.begin.clip) || first > range.end.clip) return false;
-  const bool clock_was_behind = first > 0 && lost.last.born < clips[first - 1].born - kMostSkew;
-  if (range.begin.clip == range.end.clip || clock_was_behind) return true;
-  if (last <= range.begin.clip && range.is_after_break(lost.last.born)) return false;
-  if (last <= range.begin.clip && range.begin.clip + range.begin.fill > 0)
-    return !ended_between(borders, lost.last.born, clips[range.begin.clip].born);
-  const bool is_beyond =
-      first == range.end.clip && range.asked.numbers.last != SegmentRange{}.last && !range.later;
-  return !is_beyond || !ended_between(borders, clips[first - 1].born, lost.first.born);
-}
 
 }  // namespace
 
@@ -56,40 +20,19 @@ void Fills::read(const Path& data, const Scope& scope, Editor& editor) {
   losses ? void(losses_ = *losses) : void(troubles_.insert(losses.error()));
 }
 
-void Fills::drop_pruned(EditList& list, const Borders& borders) {
+void Fills::drop_pruned(EditList& list, const Catalog& catalog) {
   std::erase_if(list.fills, [&](const Fill& fill) {
-    return fill.before_clip == 0 && is_pruned(beginnings_.at(fill.stretch), list, borders);
-  });
-  std::erase_if(losses_, [&](const KeptLoss& loss) {
-    return clips_before(loss.held.last, list.clips) == 0 && is_pruned(loss.held.first, list, borders);
+    return fill.before_clip == 0 && goes_with_lost_beginning(beginnings_.at(fill.stretch), list, catalog);
   });
 }
 
-void Fills::choose(const EditList& list, const ClipRange& range, const Borders& borders) {
-  std::size_t lost = 0;
-  for (const KeptLoss& loss : losses_) {
-    if (may_touch(loss.held, list.clips, range, borders) &&
-        may_have_been_needed(loss, list, range.begin.clip, range.end.clip) && ++lost <= kMostNamed)
-      troubles_.insert("of the kept input, " + loss.words);
-  }
-  if (lost > kMostNamed) troubles_.insert(fmt::format("{} files of kept input are lost in all", lost));
+void Fills::choose(const EditList& list, const ClipRange& range) {
   const std::size_t clips = range.end.clip - range.begin.clip;
   if (range.is_open_ended && clips > 0 && range.end.clip == list.clips.size()) live_edge_ = clips;
   for (Fill fill : std::span{list.fills}.first(range.end.fill).subspan(range.begin.fill)) {
     fill.before_clip -= range.begin.clip;
     chosen_.push_back(fill);
   }
-}
-
-bool Fills::may_have_opened(const Event& event, const EditList& list, const Borders& borders) const {
-  const std::size_t clip = event.keyframes.front().at.clip;
-  return std::ranges::any_of(losses_, [&](const KeptLoss& loss) {
-    const auto& [first, last] = loss.held;
-    if (clips_before(first, list.clips) > clip || clips_before(last, list.clips) < event.edge) return false;
-    const bool clock_was_ahead = clip < list.clips.size() && first.born > list.clips[clip].born;
-    return clock_was_ahead || (first.born < event.began() && last.born >= event.began() - kLongestBreak &&
-                               !ended_between(borders, last.born, event.began()));
-  });
 }
 
 Result<> Fills::play(std::size_t clip, const SegmentVisitor& visit) {

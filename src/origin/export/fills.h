@@ -13,10 +13,10 @@ class Fills {
  public:
   void read(const Path& data, const Scope& scope, Editor& editor);
   // What was kept from the time of a pruned beginning goes with it.
-  void drop_pruned(EditList& list, const Borders& borders);
-  void choose(const EditList& list, const ClipRange& range, const Borders& borders);
-  // Whether kept input is lost that the event may have begun with.
-  [[nodiscard]] bool may_have_opened(const Event& event, const EditList& list, const Borders& borders) const;
+  void drop_pruned(EditList& list, const Catalog& catalog);
+  void choose(const EditList& list, const ClipRange& range);
+  [[nodiscard]] const std::vector<KeptLoss>& losses() const { return losses_; }
+
   // Those before that one of the chosen clips. It fails only if `visit` does.
   Result<> play(std::size_t clip, const SegmentVisitor& visit);
   [[nodiscard]] Result<Segment> load(const Fill& fill);

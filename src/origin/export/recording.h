@@ -4,7 +4,7 @@
 #include <string>
 
 #include "origin/archive/archive_reader.h"
-#include "origin/archive/chain.h"
+#include "origin/archive/evidence.h"
 #include "origin/export/excerpt.h"
 #include "origin/export/fills.h"
 #include "origin/join/stitcher.h"
@@ -33,8 +33,6 @@ class Recording {
   [[nodiscard]] const std::set<EventTime>& input_gaps() const { return input_gaps_; }
   // Of all that was read.
   [[nodiscard]] const std::vector<Event>& events() const { return events_; }
-  // Whether segments may be missing before that clip of all that was read.
-  [[nodiscard]] bool has_hole_before(std::size_t clip) const { return after_holes_.contains(clip); }
   // As in the edit list.
   [[nodiscard]] const std::vector<SegmentRange>& replaced() const { return replaced_; }
 
@@ -42,12 +40,18 @@ class Recording {
   explicit Recording(Path folder) : folder_(std::move(folder)) {}
 
   void choose(const EditList& list, const ClipRange& range);
-  void name_input_beside(const Excerpt& excerpt, const EditList& list, const ClipRange& range);
-  void name_lost_runs(const EditList& list, const ClipRange& range, const Chain& chain, const Notes& notes,
-                      const std::set<RunNote>& runs);
+  void name_input_beside(const Excerpt& excerpt, const EditList& list, const ClipRange& range,
+                         const Catalog& catalog);
   void name_absent_standby();
-  void name_overrun(const Borders& borders);
-  Result<> judge(const EditList& list, const ClipRange& range, const Chain& chain, const Evidence& evidence);
+  void name_overrun(const Catalog& catalog);
+  Result<> judge(const Excerpt& excerpt, const EditList& list, const ClipRange& range,
+                 const Catalog& catalog);
+  Result<> judge_opening(const std::set<Doubt>& doubts, const Claim& opening, const EditList& list,
+                         const Catalog& catalog);
+  void judge_end(const Excerpt& excerpt, const EditList& list, const ClipRange& range, const Catalog& catalog,
+                 const Evidence& evidence);
+  void note_damage_beside(const ClipRange& range, const EditList& list, const Catalog& catalog,
+                          SegmentRange read);
   void note_damage(SegmentRange range);
   Result<> play_stored(const SegmentVisitor& visit);
   Result<> play_rising(std::span<const Clip> clips, const SegmentVisitor& visit);
@@ -56,7 +60,6 @@ class Recording {
   std::vector<Clip> clips_;
   Fills fills_;
   std::set<std::string> holes_;
-  std::set<std::size_t> after_holes_;
   std::optional<std::string> open_end_;
   std::vector<std::string> remarks_;
   std::set<EventTime> input_gaps_;

@@ -1,6 +1,6 @@
 #include "origin/failover/completeness.h"
 
-#include "media/alignment.h"
+#include "media/skew.h"
 
 namespace mixcast::standby {
 namespace {
@@ -83,26 +83,13 @@ void Completeness::advance(Instant now, const Record& record, std::span<const Pa
   lags_ =
       all.lacks_a_dead_origins_tail || now - awaited_since_ > kInFlight || newest_ - ours.born > kInFlight;
 
-  // Being level does not answer that doubt, since it rests on offers that may be older than the copy.
-  const bool inherits_doubt = now - copier.copied_from_incomplete() < kInFlight;
-  if (!reaches_newest || copier.lacks_any() || all.lacks_a_standbys_tail || inherits_doubt) note_hole();
-  level_since_ = all.level_with_all || all.level_with_complete_origin ? std::min(level_since_, now) : kNever;
-  if (level_since_ <= now - kAllOffered) has_hole_ = false;
-}
-
-void Completeness::note_break() { is_sole_writer_ ? void(unconfirmed_break_ = kNever) : note_hole(); }
-
-void Completeness::confirm_term(Instant now, Instant confirmed) {
-  is_sole_writer_ = confirmed != kLongAgo && (is_sole_writer_ || level_since_ <= now - kAllOffered);
-  if (!unconfirmed_break_) return;
-  unconfirmed_break_ = std::min(*unconfirmed_break_, now);
-  if (!is_sole_writer_) note_hole();
-  if (!is_sole_writer_ || confirmed > *unconfirmed_break_) unconfirmed_break_.reset();
-}
-
-void Completeness::note_hole() {
-  has_hole_ = true;
-  level_since_ = kNever;
+  const bool lacks_any =
+      !reaches_newest || now - awaited_since_ > kInFlight || copier.lacks_any() || all.lacks_a_standbys_tail;
+  const bool is_level = !lacks_any && (all.level_with_all || all.level_with_complete_origin);
+  level_since_ = is_level ? std::min(level_since_, now) : kNever;
+  is_level_with_all_ =
+      level_since_ <= now - kAllOffered && all.level_with_all && all_alive_since_ <= now - kAllOffered;
+  has_hole_ = lacks_any || (has_hole_ && level_since_ > now - kAllOffered);
 }
 
 }  // namespace mixcast::standby

@@ -15,36 +15,30 @@ struct Cover {
 // offers of copies, and the record in etcd, which outlasts them.
 class Completeness {
  public:
-  explicit Completeness(bool marked_incomplete) : has_hole_(marked_incomplete) {}
-
   // `witnessed`: the highest number that a tracker or a viewer shows of an event that has not ended.
   void advance(Instant now, const Record& record, std::span<const Partner> partners, const Copier& copier,
                Cover cover, SegmentId witnessed);
 
-  // This member's stream has skipped some moments, which a partner that is out of touch may have published.
-  void note_break();
-  // Before advance(). `confirmed`: when etcd last showed that this member acts in the highest term, or
-  // kLongAgo if it does not now. Nobody else has published during a break that lies within such a time.
-  void confirm_term(Instant now, Instant confirmed);
-
   // Whether its disk and its reserve together reach to the newest segment, so that it can go on without a
   // hole.
   [[nodiscard]] bool caught_up() const { return caught_up_; }
-  [[nodiscard]] bool incomplete() const { return has_hole_ || lags_ || unconfirmed_break_; }
+  // Whether its disk ends early.
+  [[nodiscard]] bool lags() const { return lags_; }
+  // Whether a partner is known to have anything that has not come.
+  [[nodiscard]] bool incomplete() const { return has_hole_ || lags_; }
+  // For long enough to have all of their segments and notes.
+  [[nodiscard]] bool is_level_with_all() const { return is_level_with_all_; }
   // By others, even if no server has it any more.
   [[nodiscard]] SegmentId highest_published() const { return known_.number; }
   [[nodiscard]] Witness known() const { return {known_.number, known_.born}; }
+  [[nodiscard]] EventId newest_event() const { return known_.event; }
 
  private:
-  void note_hole();
-
-  // It has had all of every partner's segments in this term, and etcd has confirmed the term ever since.
-  bool is_sole_writer_ = false;
-  std::optional<Instant> unconfirmed_break_;
   bool caught_up_ = false;
-  bool lags_ = false;  // Its disk ends early.
-  bool has_hole_;      // Only a partner can fill it.
-  EventTime newest_;   // The latest birth that we have heard of, even if whoever told us has forgotten it.
+  bool lags_ = false;
+  bool has_hole_ = false;
+  bool is_level_with_all_ = false;
+  EventTime newest_;  // The latest birth that we have heard of, even if whoever told us has forgotten it.
   Instant all_alive_since_ = kNever;
   Instant level_since_ = kNever;
   Progress known_;

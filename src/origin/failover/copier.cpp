@@ -53,10 +53,18 @@ void Copier::handle(Instant now, const WasNoted& noted) {
   if (!noted.outcome) return;
   shelf_.add_note(noted.note);
   unstored_.erase(noted.note);
+  unstored_ends_.erase(noted.note);
+}
+
+void Copier::note_end(SegmentId last, EventTime time, EventId event) {
+  if (last == 0) return;
+  if (time != EventTime{}) return note_term(end_note(last, time, event));
+  if (!shelf_.notes().ends.contains(last)) unstored_ends_.insert({NoteKind::kEnd, last});
 }
 
 void Copier::note_term(const Note& note) {
-  if (!shelf_.notes().of_terms.contains(note)) unstored_.insert(note);
+  if (!shelf_.notes().of_terms.contains(note))
+    (note.kind == NoteKind::kEnd ? unstored_ends_ : unstored_).insert(note);
 }
 
 // After a failure, new links bring again what was not stored.
@@ -69,7 +77,7 @@ void Copier::handle(Instant now, const WasWritten& written) {
 }
 
 void Copier::handle(Instant /*now*/, Stock stock) {
-  shelf_.take_stock(stock.held);
+  shelf_.take_stock(stock);
   std::ranges::move(stock.last, std::back_inserter(arrivals_));
 }
 
@@ -77,7 +85,7 @@ void Copier::handle(Instant /*now*/, const Room& room) {
   if (!std::exchange(has_room_, room.enough) && room.enough) disk_fails_ = false;
 }
 
-std::optional<Output> Copier::poll(Instant now, const Lending& lending) {
+std::optional<Output> Copier::poll(Instant now, std::optional<Rate> rate) {
   shelf_.advance(now);
   if (auto write = shelf_.poll_write()) return std::move(*write);
   if (const auto note = now >= may_note_ ? missing_note() : std::nullopt) {
@@ -89,7 +97,7 @@ std::optional<Output> Copier::poll(Instant now, const Lending& lending) {
       close(now, link, "no answer");
       break;
     }
-    if (auto output = shelf_.stocked() ? lender.poll(now, shelf_, lending) : std::nullopt) return output;
+    if (auto output = shelf_.stocked() ? lender.poll(now, shelf_, rate) : std::nullopt) return output;
   }
   for (Source& source : sources_) {
     if (auto output = shelf_.stocked() ? poll_source(now, source) : std::nullopt) return output;
@@ -103,7 +111,6 @@ std::optional<Output> Copier::poll(Instant now, const Lending& lending) {
 void Copier::take(Instant now, Copy copy) {
   if (!shelf_.add_copy(now, copy.segment)) return;
   arrivals_.push_back(std::move(copy.segment));
-  if (copy.from_incomplete) copied_from_incomplete_ = now;
 }
 
 void Copier::tell(const Dealt& dealt) {
@@ -135,8 +142,12 @@ void Copier::borrow(Instant now, Source& source, CopyMessage message) {
     return;
   }
   if (auto* notes = std::get_if<Notes>(&message)) {
-    ends_.insert(notes->ends.begin(), notes->ends.end());
-    for (const Note& note : notes->of_terms) note_term(note);
+    for (const SegmentId last : notes->ends) {
+      if (notes->find_end(last) == nullptr) note_end(last);
+    }
+    for (const Note& note : notes->of_terms) {
+      if (still_counts(note, *notes, source.offered)) note_term(note);
+    }
     source.notes = std::move(*notes);
     return;
   }
@@ -144,6 +155,15 @@ void Copier::borrow(Instant now, Source& source, CopyMessage message) {
   Copy& copy = std::get<Copy>(message);
   source.offered.add(copy.segment.id);  // It may come before its offer, and then fail to be stored.
   take(now, std::move(copy));
+}
+
+// A doubt that the partner has settled would only cost a sync here.
+bool Copier::still_counts(const Note& note, const Notes& theirs, const Numbers& offered) const {
+  using enum NoteKind;
+  if (note.kind == kSeen) return shelf_.lacks(note.number) && !contains(offered, note.number);
+  if (note.kind == kCutOff) return !theirs.of_terms.contains({kMet, note.number});
+  const Note cut_off{kCutOff, note.number};
+  return note.kind != kMet || shelf_.notes().of_terms.contains(cut_off) || unstored_.contains(cut_off);
 }
 
 std::optional<Output> Copier::poll_source(Instant now, Source& source) {
@@ -161,9 +181,7 @@ std::optional<Output> Copier::poll_source(Instant now, Source& source) {
 // An end comes after the notes that it is judged by.
 std::optional<Note> Copier::missing_note() const {
   if (!unstored_.empty()) return *unstored_.begin();
-  for (const SegmentId last : ends_) {
-    if (last != 0 && !shelf_.notes().ends.contains(last)) return Note{NoteKind::kEnd, last};
-  }
+  if (!unstored_ends_.empty()) return *unstored_ends_.begin();
   for (const Source& source : sources_) {
     for (const SegmentId last : source.notes.breaks) {
       if (!shelf_.notes().breaks.contains(last)) return Note{NoteKind::kBreak, last};

@@ -22,7 +22,7 @@ class Copier {
   void handle(Instant now, const Room& room);
   void note_published(const Segment& segment) { shelf_.add_published(segment); }
   // Stores the event's end, and then copies it to every partner. shelf().notes() shows when it is durable.
-  void note_end(SegmentId last) { ends_.insert(last); }
+  void note_end(SegmentId last, EventTime time = {}, EventId event = {});
   // The same for a note about a term.
   void note_term(const Note& note);
   [[nodiscard]] bool has_unstored_notes() const { return !unstored_.empty(); }
@@ -35,7 +35,7 @@ class Copier {
   // For partners that still serve viewers. See Origin::follow().
   void tell(const Dealt& dealt);
   [[nodiscard]] std::vector<Dealt> take_dealt() { return std::exchange(dealt_, {}); }
-  [[nodiscard]] std::optional<Output> poll(Instant now, const Lending& lending);
+  [[nodiscard]] std::optional<Output> poll(Instant now, std::optional<Rate> rate);
   // The last of the stock, and then copies as they come, before they are on disk.
   [[nodiscard]] std::vector<Segment> take_arrivals() { return std::exchange(arrivals_, {}); }
 
@@ -48,8 +48,9 @@ class Copier {
   }
   // Whether a partner, when last heard, had segments that have not come.
   [[nodiscard]] bool lacks_any() const;
-  // When the latest copy came from a partner whose own archive is incomplete.
-  [[nodiscard]] Instant copied_from_incomplete() const { return copied_from_incomplete_; }
+  [[nodiscard]] Numbers lacking_from(std::size_t partner) const {
+    return sources_[partner].offered - shelf_.taken();
+  }
   // Why nothing comes from it, or empty.
   [[nodiscard]] const std::string& trouble(std::size_t partner) const { return sources_[partner].trouble; }
   [[nodiscard]] bool can_store() const { return has_room_ && !disk_fails_; }
@@ -70,6 +71,7 @@ class Copier {
 
   [[nodiscard]] Source* source_on(LinkId link);
   void borrow(Instant now, Source& source, CopyMessage message);
+  [[nodiscard]] bool still_counts(const Note& note, const Notes& theirs, const Numbers& offered) const;
   [[nodiscard]] std::optional<Output> poll_source(Instant now, Source& source);
   [[nodiscard]] std::optional<Note> missing_note() const;
   [[nodiscard]] std::optional<Note> missing_floor() const;
@@ -82,10 +84,9 @@ class Copier {
   std::deque<Output> outbox_;
   std::vector<Dealt> dealt_;
   std::vector<Segment> arrivals_;
-  std::set<SegmentId> ends_;  // Ours and our partners', stored or not.
-  std::set<Note> unstored_;   // About terms.
+  std::set<Note> unstored_ends_;
+  std::set<Note> unstored_;  // About terms.
   Instant may_note_ = kLongAgo;
-  Instant copied_from_incomplete_ = kLongAgo;
   bool has_room_ = false;
   bool disk_fails_ = false;  // The latest write did, and no room has been made since.
 };

@@ -11,7 +11,6 @@ enum Flag : std::uint8_t {
   kKeyframe = 1,
   kDealt = 2,
   kResumes = 4,
-  kFromIncomplete = 8,
   kHedging = 16,
   kSpare = 32,
   kSmallRows = 64
@@ -19,12 +18,12 @@ enum Flag : std::uint8_t {
 
 constexpr std::size_t kIntervalBytes = 12;
 constexpr std::size_t kSegmentHeaderBytes = 82;
-constexpr std::size_t kNoteBytes = 17;
+constexpr std::size_t kNoteBytes = 35;
 
 bool is_shared(const Note& note) {
   using enum NoteKind;
   return note.kind == kEnd || note.kind == kBreak || note.kind == kFloor ||
-         (note.kind >= kOpen && note.kind <= kAhead);
+         (note.kind >= kOpen && note.kind <= kMet);
 }
 
 Numbers read_numbers(Reader& in) {
@@ -39,7 +38,8 @@ Numbers read_numbers(Reader& in) {
 Notes read_shared_notes(Reader& in) {
   Notes notes;
   while (in.remaining() > 0) {
-    const Note note{NoteKind{in.u8()}, in.u48(), in.u32(), in.u48()};
+    const Note note{NoteKind{in.u8()},   in.u48(), in.u32(), in.u48(), EventTime{in.u48() * 1ms},
+                    {in.u32(), in.u64()}};
     if (!is_shared(note) || note.term >= kLastTerm || (note.from != 0 && note.kind != NoteKind::kFloor))
       in.reject();
     if (!in.ok()) break;
@@ -78,7 +78,7 @@ Copy read_copy(Reader& in) {
   if (segment.size > kMaxSegmentBytes) in.reject();
   const ByteView media = in.bytes(segment.size);
   segment.media.assign(media.begin(), media.end());
-  return {std::move(segment), (flags & kFromIncomplete) != 0};
+  return {std::move(segment)};
 }
 
 }  // namespace
@@ -113,9 +113,8 @@ Bytes encode(const Copy& copy) {
   out.u64(segment.run.event.random);
   const Dealing dealing = segment.dealing.value_or(Dealing{});
   out.u8((segment.keyframe ? kKeyframe : 0) | (segment.dealing ? kDealt : 0) |
-         (dealing.resumes ? kResumes : 0) | (copy.from_incomplete ? kFromIncomplete : 0) |
-         (dealing.headroom.hedging ? kHedging : 0) | (dealing.spare ? kSpare : 0) |
-         (dealing.small_rows ? kSmallRows : 0));
+         (dealing.resumes ? kResumes : 0) | (dealing.headroom.hedging ? kHedging : 0) |
+         (dealing.spare ? kSpare : 0) | (dealing.small_rows ? kSmallRows : 0));
   out.u8(dealing.first_lane);
   out.u32(dealing.stream_rate.bits_per_second);
   out.u8(dealing.headroom.steps);
@@ -126,18 +125,23 @@ Bytes encode(const Copy& copy) {
 
 Bytes encode(const Notes& notes) {
   std::vector<Note> shared;
-  for (const SegmentId end : notes.ends) shared.push_back({NoteKind::kEnd, end});
+  for (const SegmentId end : notes.ends) {
+    if (notes.find_end(end) == nullptr) shared.push_back({NoteKind::kEnd, end});
+  }
   for (const SegmentId last : notes.breaks) shared.push_back({NoteKind::kBreak, last});
   for (const auto& each : notes.pruned) shared.push_back({NoteKind::kFloor, last(each), 0, first(each)});
   std::ranges::copy_if(notes.of_terms, std::back_inserter(shared), is_shared);
   Bytes bytes(1 + kNoteBytes * shared.size());
   Writer out{bytes};
   out.u8(kNotes);
-  for (const auto& [kind, number, term, from] : shared) {
+  for (const auto& [kind, number, term, from, time, event] : shared) {
     out.u8(static_cast<std::uint8_t>(kind));
     out.u48(number);
     out.u32(term);
     out.u48(from);
+    out.u48(time.time_since_epoch() / 1ms);
+    out.u32(event.ordinal);
+    out.u64(event.random);
   }
   return bytes;
 }

@@ -12,7 +12,6 @@ using mixcast::Numbers;
 
 struct Copy {
   Segment segment;
-  bool from_incomplete = false;  // The sender's archive is marked so. What it lacks, the receiver may too.
 };
 
 // A segment that was copied before has now been published, and pushed like this.

@@ -29,15 +29,15 @@ constexpr Duration kLastInput = 2s;
 bool is_in_office(const State& state) { return state.acts() || state.role == Role::kEnded; }
 
 std::optional<OwedEnd> find_owed_end(const Record& record, const Fitness& fitness) {
-  const auto [last, born] = fitness.known;
-  const bool is_stored = record.ending == Ending::kStored || fitness.last_end >= last ||
+  const auto [known, born, event] = fitness.known;
+  const bool is_stored = record.ending == Ending::kStored || fitness.last_end >= known ||
                          (fitness.last_end >= record.published.number && fitness.last_end > record.ended_at);
-  // The record may be old, and the next event under way. A run without partners stays in the last term.
+  const bool is_due =
+      record.ended ? !record.by_input : record.end_time != EventTime{} && known <= record.published.number;
+  if (!is_due || is_stored) return std::nullopt;
+  // The record may be old, and the next event under way. The end then lies where the record has it.
   const bool is_soon = born <= std::max(record.end_time, record.published.born) + kLastInput;
-  const bool is_its = (term_of(last, born) <= record.term && is_soon) || born <= record.end_time;
-  const bool is_due = record.ended ? !record.by_input && is_its
-                                   : record.end_time != EventTime{} && last <= record.published.number;
-  return is_due && !is_stored ? std::optional{OwedEnd{last, record.end_time}} : std::nullopt;
+  return OwedEnd{is_soon ? known : record.published.number, record.end_time, record.published.event};
 }
 
 }  // namespace
@@ -401,7 +401,8 @@ void Election::await_predecessor(const View& view) {
                accounted_,
                ended_at_,
                follows_order_,
-               owed_end_};
+               owed_end_,
+               seamless ? predecessor->state.numbered_in : 0};
   state_.role = Role::kActing;
   clearance_.begin_term(record, state_, view.partners);
 }

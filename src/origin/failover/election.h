@@ -40,6 +40,7 @@ struct Fitness {
 struct OwedEnd {
   SegmentId last = 0;
   EventTime time;  // Zero if that is not known.
+  EventId event;
 };
 
 struct Takeover {
@@ -53,6 +54,7 @@ struct Takeover {
   SegmentId ended_at = 0;      // As in Record.
   bool follows_order = false;  // etcd said that the organizer has ended the event, and this begins the next.
   std::optional<OwedEnd> owed_end;
+  Term numbered_in = 0;  // With `after`: as in State.
 };
 
 // Decides when this member stands for election, and what role follows from the outcome.

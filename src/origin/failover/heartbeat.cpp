@@ -26,6 +26,8 @@ void write_state(Writer& out, const State& state) {
   out.u8(state.servers);
   out.u48(state.stored.number);
   out.u48(state.stored.born.time_since_epoch() / 1ms);
+  out.u32(state.stored.event.ordinal);
+  out.u64(state.stored.event.random);
   out.u16(std::clamp<Duration>(state.input_silence, 0s, 1min) / 1ms);
   out.u32(state.input_span / 1ms);
   out.u8(int{state.incomplete} | int{state.wants_end} << 1 | int{state.wants_office} << 2 |
@@ -42,6 +44,7 @@ void write_state(Writer& out, const State& state) {
   out.u32(state.accepts);
   out.u64(state.gate);
   out.u48(state.ended.time_since_epoch() / 1ms);
+  out.u32(state.numbered_in);
 }
 
 State read_state(Reader& in) {
@@ -53,7 +56,7 @@ State read_state(Reader& in) {
               .highest_term = in.u32(),
               .rank = in.u8(),
               .servers = in.u8(),
-              .stored{in.u48(), EventTime{in.u48() * 1ms}},
+              .stored{in.u48(), EventTime{in.u48() * 1ms}, {in.u32(), in.u64()}},
               .input_silence = in.u16() * 1ms,
               .input_span = in.u32() * 1ms};
   const int flags = in.u8();
@@ -74,7 +77,8 @@ State read_state(Reader& in) {
   state.end_is_ordered = (more_flags & 4) != 0;
   state.accepts = in.u32();
   state.gate = in.u64();
-  if (in.remaining() > 0) state.ended = EventTime{in.u48() * 1ms};
+  state.ended = EventTime{in.u48() * 1ms};
+  state.numbered_in = in.u32();
   if (state.role > Role::kEnded || state.flaw > Flaw::kOtherTickets ||
       std::max(state.highest_term, state.accepts) >= kLastTerm || state.servers == 0)
     in.reject();

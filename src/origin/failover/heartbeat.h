@@ -58,7 +58,7 @@ struct State {
   Duration input_span{};  // How far back its reserve reaches without a break.
   bool has_input = false;
   bool expects_input = false;   // Its input is open, and has at most had a hiccup.
-  bool incomplete = false;      // Its archive is marked so.
+  bool incomplete = false;      // As Member::incomplete() says.
   bool wants_end = false;       // The event is over for this member.
   bool end_is_ordered = false;  // By the organizer, here or at a partner, and not by the end of an input.
   bool is_ending = false;       // It acts, and ends the event with its input, unless it has been replaced.
@@ -73,6 +73,7 @@ struct State {
   Term accepts = 0;           // It has been named as successor, and asks the holder for this term.
   std::uint64_t gate = 0;     // Stands for the tickets that it would ask of viewers. Zero for none.
   EventTime ended;            // When it has ended the event, if it has.
+  Term numbered_in = 0;       // The term whose numbers its own used last. A handover passes them on.
 
   // Whether it could take over now, and lose no frame.
   [[nodiscard]] bool ready() const { return role == Role::kStandby && flaw == Flaw::kNone; }
@@ -100,7 +101,7 @@ struct Heartbeat {
 
 // Of all that partners say to each other, copies included. In every version a heartbeat begins with its type
 // and this, and ends with its tag.
-constexpr std::uint8_t kPartnerVersion = 4;
+constexpr std::uint8_t kPartnerVersion = 5;
 constexpr std::uint8_t kHeartbeatType = 0xf0;
 constexpr bool is_heartbeat(ByteView datagram) { return !datagram.empty() && datagram[0] == kHeartbeatType; }
 

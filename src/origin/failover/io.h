@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "base/address.h"
+#include "origin/archive/old_formats.h"
 #include "origin/failover/copy_messages.h"
 #include "origin/failover/registrar.h"
 
@@ -61,13 +62,6 @@ struct WasNoted {
 struct Vouch {
   Instant until;
 };
-// It takes effect before any later Write.
-struct Mark {
-  std::optional<std::string> why_incomplete;
-};
-// Also if that failed: the disk then refuses segments too.
-struct WasMarked {};
-
 // Once, when the driver has read through the archive.
 struct Stock {
   static constexpr std::size_t kLast = 256;
@@ -75,11 +69,13 @@ struct Stock {
   // In the order of their numbers.
   void add(const Segment& segment) {
     held.add(segment.id);
+    last_of_terms[term_of(segment)] = {segment.id, segment.born};
     last.push_back(segment);
     if (last.size() > kLast) last.pop_front();
   }
 
   Numbers held;
+  std::map<Term, Witness> last_of_terms;
   std::deque<Segment> last;  // For the splice.
 };
 // Several times a second.
@@ -90,8 +86,7 @@ struct EtcdAnswer {
   Result<Record> record;
 };
 
-using Output = std::variant<EtcdCall, Dial, LinkMessage, HangUp, Read, Write, Note, Vouch, Mark>;
-using Input =
-    std::variant<EtcdAnswer, LinkMessage, HangUp, WasRead, WasWritten, WasNoted, WasMarked, Stock, Room>;
+using Output = std::variant<EtcdCall, Dial, LinkMessage, HangUp, Read, Write, Note, Vouch>;
+using Input = std::variant<EtcdAnswer, LinkMessage, HangUp, WasRead, WasWritten, WasNoted, Stock, Room>;
 
 }  // namespace mixcast::standby

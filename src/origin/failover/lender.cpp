@@ -33,8 +33,7 @@ void Lender::handle_read(Instant now, WasRead read) {
   }
 }
 
-std::optional<Output> Lender::poll(Instant now, const Shelf& shelf, const Lending& lending) {
-  const std::optional<Rate>& rate = lending.rate;
+std::optional<Output> Lender::poll(Instant now, const Shelf& shelf, std::optional<Rate> rate) {
   // The first word is what we offer, so that a partner knows that it is behind before it stores anything.
   const bool introduced = next_holdings_ != kLongAgo;
   if (introduced && told_ != shelf.notes()) return LinkMessage{link_, encode(told_.emplace(shelf.notes()))};
@@ -51,7 +50,7 @@ std::optional<Output> Lender::poll(Instant now, const Shelf& shelf, const Lendin
       next_paced_ = std::max(next_paced_, now - kLongestBurst) + rate->time_for(std::ssize(segment.media));
     unconfirmed_.emplace_back(segment.id, segment.size);
     unconfirmed_bytes_ += segment.size;
-    return LinkMessage{link_, encode(Copy{std::move(segment), lending.incomplete})};
+    return LinkMessage{link_, encode(Copy{std::move(segment)})};
   }
   if (now < next_holdings_) return std::nullopt;
   next_holdings_ = now + kHoldingsPeriod;

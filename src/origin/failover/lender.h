@@ -7,12 +7,6 @@ namespace mixcast::standby {
 // Both ends of a link say this often which numbers they hold. That is also their sign of life.
 inline constexpr Duration kHoldingsPeriod = 250ms;
 
-// How a member lends at present.
-struct Lending {
-  std::optional<Rate> rate;  // For catching up, which shares the uplink with the show.
-  bool incomplete = false;   // See Copy.
-};
-
 // The answering end of a link. It sends what its partner lacks, in the order of the numbers.
 class Lender {
  public:
@@ -20,7 +14,8 @@ class Lender {
 
   void handle_holdings(Instant now, const Numbers& theirs);
   void handle_read(Instant now, WasRead read);
-  [[nodiscard]] std::optional<Output> poll(Instant now, const Shelf& shelf, const Lending& lending);
+  // `rate` is for catching up, which shares the uplink with the show.
+  [[nodiscard]] std::optional<Output> poll(Instant now, const Shelf& shelf, std::optional<Rate> rate);
 
   [[nodiscard]] Instant heard() const { return heard_; }
 

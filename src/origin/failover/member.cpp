@@ -6,7 +6,6 @@ namespace {
 // `mixcast handover` repeats its request, so that it is void soon after the command has given up.
 constexpr Duration kRequestLife = 4 * kHeartbeatPeriod;
 constexpr Duration kVouchLife = 1500ms;
-constexpr const char* kWhyIncomplete = "this server has not copied all that its partner published";
 
 Rank rank_of(const MemberConfig& config) {
   const auto before =
@@ -21,18 +20,14 @@ Member::Member(Instant now, const MemberConfig& config, MemberId self)
       election_(now, self, rank_of(config), config.even_if_unfit),
       copier_(config.partners, config.stored, config.notes, config.stored_term),
       detour_(config.key, self),
-      completeness_(config.marked_incomplete),
-      term_notes_(rank_of(config), config.disk),
+      seals_(rank_of(config), config.disk, copier_),
       copy_rate_(config.copy_rate),
-      marked_incomplete_(config.marked_incomplete),
       last_end_(config.ended) {}
 
 void Member::handle(Instant now, Input input) {
   const auto dispatch = [&]<typename Kind>(Kind& each) {
     if constexpr (std::is_same_v<Kind, EtcdAnswer>) {
       registrar_.handle_answer(now, each.record);
-    } else if constexpr (std::is_same_v<Kind, WasMarked>) {
-      --marks_under_way_;
     } else {
       copier_.handle(now, std::move(each));
     }
@@ -54,15 +49,12 @@ std::optional<Transmit> Member::poll_transmit(Instant now, ByteSpan buffer) {
 void Member::advance(Instant now, const Health& health) {
   if (const Request request = partners_.take_request(); request != Request::kNone)
     election_.ask(request, now + kRequestLife);
-  const bool holds_record = state().role == Role::kActing && registrar_.record().term == state().term &&
-                            registrar_.up_since(now) < now;
-  completeness_.confirm_term(now, holds_record ? registrar_.asked() : kLongAgo);
   completeness_.advance(now, registrar_.record(), partners_.all(), copier_, health.cover, health.witnessed);
   const Duration span = health.cover.to - health.cover.from;
   const Progress stored = copier_.shelf().stored();
   const Term next_term = election_.next_term();
-  const bool is_noted = copier_.shelf().notes().of_terms.contains(term_notes_.began(next_term)) ||
-                        (copier_.has_unstored_notes() && !copier_.awaits_note(now));
+  const bool is_noted =
+      seals_.is_prepared(next_term) || (copier_.has_unstored_notes() && !copier_.awaits_note(now));
   election_.advance(now, registrar_, partners_.all(),
                     {.has_room = copier_.can_store(),
                      .caught_up = completeness_.caught_up(),
@@ -91,12 +83,13 @@ void Member::advance(Instant now, const Health& health) {
                      .clock = health.clock.value_or(EventTime{})});
   remember_words();
   hear_of_end(now);
-  note_terms(health.clock);
+  note_terms(now, health.clock);
   detour_.advance(now, election_.clearance().waiting(), partners_.all());
   State told = state();
   told.receipt = receipt(now);
-  told.incomplete = completeness_.incomplete();
+  told.incomplete = incomplete();
   told.may_trail = may_trail_ = health.may_trail && state().acts();
+  told.numbered_in = health.numbered_in;
   told.wants_end = wants_end_;
   told.end_is_ordered = end_is_ordered_ || (told.role == Role::kEnded && !health.input_ended);
   partners_.set_state(told);
@@ -118,22 +111,6 @@ void Member::hear_of_end(Instant now) {
   }
 }
 
-// A term that follows an end can have published only in the next event.
-void Member::note_open(Term term, bool fenced) {
-  const SegmentId known = highest_published();
-  const Shelf& shelf = copier_.shelf();
-  const SegmentId after = known + (shelf.notes().ends.contains(known) ? 1 : 0);
-  copier_.note_term({NoteKind::kOpen, after, term});
-  if (!fenced) copier_.note_term({NoteKind::kLeave, after, term});
-  // That term's winner may have died before it could note the one before.
-  // After a handover the numbers are still that earlier term's, and the stored term is not.
-  const Term earlier = term_of(shelf.stored().number, shelf.stored().born);
-  if (earlier != 0 && earlier < term && shelf.inside_event() &&
-      !shelf.notes().find(NoteKind::kOpen, earlier) && !shelf.notes().find(NoteKind::kClosed, earlier)) {
-    for (const NoteKind kind : {NoteKind::kOpen, NoteKind::kLeave}) copier_.note_term({kind, after, earlier});
-  }
-}
-
 // Our input is the next event's, so it does not show how far the others' went.
 void Member::note_owed_end(const OwedEnd& end, const std::set<Term>& open) {
   for (const Term term : open) {
@@ -141,22 +118,19 @@ void Member::note_owed_end(const OwedEnd& end, const std::set<Term>& open) {
       copier_.note_term({NoteKind::kAhead, end.last, term});
   }
   if (end.time != EventTime{}) copier_.note_term({NoteKind::kTime, end.time.time_since_epoch() / 1ms});
-  copier_.note_end(last_owed_ = end.last);
+  copier_.note_end(last_owed_ = end.last, end.time, end.event);
 }
 
-// No disk can close the term against that, not even a snapshot of the one that stood for it.
+// No seal voids that, not even one from a snapshot of the disk that stood for the term.
 void Member::note_witnessed(SegmentId number, Term term) {
-  const Shelf& shelf = copier_.shelf();
-  if (number > shelf.notes().last_end() && !contains(shelf.taken(), number))
-    copier_.note_term({NoteKind::kOpen, number, term});
+  if (number > copier_.shelf().notes().last_end()) seals_.note_seen({number}, term);
 }
 
 void Member::note_forgotten(Instant now, SegmentId number, Term term) {
   const Shelf& shelf = copier_.shelf();
   if (registrar_.up_since(now) != kNever && registrar_.record().term < term && state().acting_term == 0 &&
-      number > highest_published() && shelf.stocked() && !copier_.has_unstored_notes() &&
-      !shelf.notes().find(NoteKind::kOpen, term))
-    note_witnessed(number, term);
+      number > highest_published() && shelf.stocked() && !copier_.has_unstored_notes())
+    note_witnessed(number, 0);
 }
 
 // An empty disk has no note of the last event's end. What it lacks of that event must not fail the next.
@@ -166,26 +140,22 @@ bool Member::knows_end_at(SegmentId last) const {
          (last != 0 && (last == last_owed_ || (shelf.stored().number == 0 && last == last_end_)));
 }
 
-void Member::note_terms(std::optional<EventTime> clock) {
+void Member::note_terms(Instant now, std::optional<EventTime> clock) {
   if (const Record& record = registrar_.record(); record.ending == Ending::kStored)
     last_end_ = std::max(last_end_, record.published.number);
-  if (election_.may_stand()) copier_.note_term(term_notes_.prepare(election_.next_term(), copier_.shelf()));
-  term_notes_.note_stood_for(election_.stood_for());
-  if (copier_.has_unstored_notes()) return;
+  if (election_.may_stand()) seals_.prepare(election_.next_term());
+  seals_.note_stood_for(election_.stood_for());
   // The next winner will note only the term that we have not acted in.
   const Notes& notes = copier_.shelf().notes();
-  if (const auto missed = election_.missed_takeover();
-      missed && missed->replaced != 0 && !missed->accounted && !notes.find(NoteKind::kOpen, missed->replaced))
+  if (const auto missed = election_.missed_takeover(); missed && missed->replaced != 0 &&
+                                                       !missed->accounted && !copier_.has_unstored_notes() &&
+                                                       !notes.find(NoteKind::kOpen, missed->replaced))
     note_open(missed->replaced, missed->fenced);
-  for (const Note& note : term_notes_.due(state(), partners_.all(), copier_.shelf(), clock))
-    copier_.note_term(note);
+  seals_.advance(
+      {now, clock, state(), partners_.all(), registrar_, completeness_, wants_end_ || state().is_ending});
 }
 
 std::optional<Output> Member::poll(Instant now) {
-  if (const bool wanted = completeness_.incomplete(); std::exchange(marked_incomplete_, wanted) != wanted) {
-    ++marks_under_way_;
-    return Mark{wanted ? std::optional{kWhyIncomplete} : std::nullopt};
-  }
   if (now >= may_vouch_ && !copier_.has_unstored_notes() && has_the_newest(now)) {
     may_vouch_ = now + kHoldingsPeriod;
     return Vouch{now + kVouchLife};
@@ -195,7 +165,7 @@ std::optional<Output> Member::poll(Instant now) {
     return Vouch{now};
   }
   if (const auto call = registrar_.poll_call(now, election_.proposal())) return *call;
-  return copier_.poll(now, {copy_rate(now), incomplete()});
+  return copier_.poll(now, copy_rate(now));
 }
 
 std::optional<Rate> Member::copy_rate(Instant now) const {
@@ -262,13 +232,6 @@ bool Member::has_heard_all_since(Instant time) const {
   return std::ranges::all_of(partners_.all(), [&](const Partner& each) { return each.answered >= time; });
 }
 
-// One that has never heard us waits for the record to lapse. Others wait only for our silence.
-bool Member::may_be_replaced(Instant now) const {
-  const auto was_heard = [](const Partner& each) { return each.answered != kLongAgo; };
-  return registrar_.up_since(now) == kNever ||
-         (now - registrar_.asked() > kSilence && std::ranges::any_of(partners_.all(), was_heard));
-}
-
 Status Member::status(Instant now) const {
   Status status = describe(now, election_, partners_.all(), registrar_, copier_);
   status.input_on_one_disk = !input_is_copied_;
@@ -287,7 +250,9 @@ Receipt Member::receipt(Instant now) const {
 
 // A partner or etcd would tell an acting origin of its successor.
 bool Member::has_the_newest(Instant now) const {
-  if (may_trail_ || find(now, [](const State& each) { return each.may_trail; }) != nullptr) return false;
+  if (completeness_.lags() || may_trail_ ||
+      find(now, [](const State& each) { return each.may_trail; }) != nullptr)
+    return false;
   if (state().role == Role::kActing) {
     return find(now, [](const State&) { return true; }) != nullptr ||
            (registrar_.up_since(now) != kNever && now - registrar_.asked() < 2 * kRenewalPeriod);

@@ -3,8 +3,8 @@
 #include "origin/failover/completeness.h"
 #include "origin/failover/detour.h"
 #include "origin/failover/election.h"
+#include "origin/failover/seals.h"
 #include "origin/failover/status.h"
-#include "origin/failover/term_notes.h"
 
 namespace mixcast::standby {
 
@@ -16,7 +16,6 @@ struct MemberConfig {
   bool even_if_unfit = false;  // See Election.
   // What its disk says.
   Progress stored;
-  bool marked_incomplete = false;
   Notes notes;
   SegmentId disk = 0;    // See disk_id().
   SegmentId ended = 0;   // The last number of an event that was ended, by the key's mark.
@@ -42,6 +41,7 @@ struct Health {
   // As in State.
   bool may_trail = false;
   std::uint64_t gate = 0;
+  Term numbered_in = 0;
 };
 
 // One of an event's origins, in its dealings with the others, with etcd and with its disk. It only connects
@@ -56,14 +56,13 @@ class Member {
   // Those for which is_heartbeat() holds.
   void handle_datagram(Instant now, const Datagram& datagram);
   [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer);
-  void note_break() { completeness_.note_break(); }
   // For a term that we have replaced, and whose holder has not said where it stopped.
-  void note_open(Term term, bool fenced);
+  void note_open(Term term, bool fenced) { seals_.open(term, known(), fenced); }
   // `open`: the terms of that event that are.
   void note_owed_end(const OwedEnd& end, const std::set<Term>& open);
-  // For a segment that trackers or viewers show to have been published, in `term` or before.
+  // For a segment that trackers or viewers show to have been published, in `term` or before if that is known.
   void note_witnessed(SegmentId number, Term term);
-  // The same while nobody acts, if etcd has forgotten that term.
+  // The same while nobody acts, if etcd has forgotten `term`, which is the highest that they know of.
   void note_forgotten(Instant now, SegmentId number, Term term);
   // Tells the partners, and etcd, that the organizer has ended the event.
   void wish_end() { wants_end_ = end_is_ordered_ = true; }
@@ -83,15 +82,15 @@ class Member {
   // From etcd or a partner, to a question that was put since then.
   [[nodiscard]] bool has_heard_since(Instant time) const;
   [[nodiscard]] bool has_heard_all_since(Instant time) const;
-  // Whether a partner may have been elected without our knowing.
-  [[nodiscard]] bool may_be_replaced(Instant now) const;
+
   [[nodiscard]] SegmentId highest_published() const { return completeness_.highest_published(); }
   [[nodiscard]] Witness known() const { return completeness_.known(); }
-  [[nodiscard]] bool incomplete() const { return completeness_.incomplete(); }
-  // Whether its disk says the same, and has all notes about terms.
-  [[nodiscard]] bool mark_is_stored(Instant now) const {
-    return marked_incomplete_ == incomplete() && marks_under_way_ == 0 && !copier_.awaits_note(now);
+  [[nodiscard]] EventId newest_event() const { return completeness_.newest_event(); }
+  // Whether more time with its partners may add to its archive, or settle a doubt.
+  [[nodiscard]] bool incomplete() const {
+    return completeness_.incomplete() || !copier_.shelf().notes().cuts_off().empty();
   }
+  [[nodiscard]] bool notes_are_stored(Instant now) const { return !copier_.awaits_note(now); }
   [[nodiscard]] bool knows_end_at(SegmentId last) const;
   // For catching up. Off the air, the uplinks are free.
   [[nodiscard]] std::optional<Rate> copy_rate(Instant now) const;
@@ -107,7 +106,7 @@ class Member {
  private:
   void remember_words();
   void hear_of_end(Instant now);
-  void note_terms(std::optional<EventTime> clock);
+  void note_terms(Instant now, std::optional<EventTime> clock);
   [[nodiscard]] bool has_the_newest(Instant now) const;
   [[nodiscard]] bool gets_copies(Instant now) const;
   [[nodiscard]] Receipt receipt(Instant now) const;
@@ -118,14 +117,12 @@ class Member {
   Copier copier_;
   Detour detour_;
   Completeness completeness_;
-  TermNotes term_notes_;
+  Seals seals_;
   std::map<Term, Partner> holders_;  // As last heard. Also those that may win their next term.
   Rate copy_rate_;
   Instant may_vouch_ = kLongAgo;
-  bool marked_incomplete_;
   SegmentId last_end_;  // By the key's mark or by etcd.
   SegmentId last_owed_ = 0;
-  int marks_under_way_ = 0;
   bool wants_end_ = false;
   bool end_is_ordered_ = false;
   bool may_trail_ = false;

@@ -84,12 +84,11 @@ void Partnership::add_cut(Instant now, Cut cut) {
   const bool paused = before != kLongAgo && last_birth_ - before > kInputBreak;
   // Lines lose packets all the time. That matters only where a predecessor may have published them.
   const bool skips_frames = reserve_.add(std::move(cut), !spliced_ || now - elected_ < kMostSkew, spliced_);
-  // Encoders skip frames by themselves, so that only marks the archive, and costs no server its fitness.
+  // Encoders skip frames by themselves, so that costs no server its fitness.
   if (paused) resumed_ = last_birth_;
   if (paused || skips_frames) {
     breaks_.erase(breaks_.begin(), breaks_.lower_bound(reserve_.oldest_birth()));
     breaks_.insert(last_birth_);
-    if (spliced_) note_break();
   }
   health_.last_input = now;
   may_splice_ = true;
@@ -127,7 +126,7 @@ void Partnership::advance(Instant now, bool stored) {
   member_.advance(now, health_);
   if (!wanted_end && member_.wants_end() && !member_.end_is_ordered() && !health_.input_ended)
     news_.emplace_back("a partner's input has ended, and this server's is silent, so the event ends");
-  awaits_mark_ = awaits_mark_ && !member_.mark_is_stored(now);
+  awaits_notes_ = awaits_notes_ && !member_.notes_are_stored(now);
 
   if (auto takeover = member_.election().take_takeover()) {
     takeover_ = takeover;
@@ -173,6 +172,7 @@ void Partnership::examine(Instant now) {
   health_.has_clock = clock && renew_at_ == kNever;
   health_.clock = clock;
   health_.may_trail = may_trail(now);
+  if (appointed_) health_.numbered_in = inherited_.value_or(takeover_->term);
   health_.highest_term = announcer.highest_term();
   health_.witnessed =
       announcer.published_before() >= announcer.ended_before() ? announcer.published_before() : 0;
@@ -201,7 +201,7 @@ void Partnership::examine(Instant now) {
 bool Partnership::may_trail(Instant now) {
   const standby::Shelf& shelf = member_.copier().shelf();
   std::erase_if(replaced_, [&](Term term) {
-    const auto last = shelf.notes().find(NoteKind::kClosed, term);
+    const auto last = shelf.notes().find(NoteKind::kSeal, term);
     const auto over = shelf.notes().find(NoteKind::kOver, term);
     return (last && (*last == 0 || contains(shelf.held(), *last))) ||
            (over && shelf.stored().born > EventTime{*over * 1ms} + kMostSkew);
@@ -234,7 +234,7 @@ void Partnership::note_terms_ahead() {
   for (const Term term : replaced_) {
     if (member_.copier().shelf().notes().find(NoteKind::kAhead, term) || !ends_short_of(term)) continue;
     member_.copier().note_term({NoteKind::kAhead, member_.state().stored.number, term});
-    awaits_mark_ = member_.copier().awaits_note(advanced_);
+    awaits_notes_ = member_.copier().awaits_note(advanced_);
   }
 }
 
@@ -256,11 +256,11 @@ void Partnership::begin_term(Instant now) {
   }
   if (takeover_->owed_end) {
     member_.note_owed_end(*takeover_->owed_end, replaced_);
-    awaits_mark_ = true;
+    awaits_notes_ = true;
   }
   lateness_.reset();
   origin_.appoint(now, {takeover_->term, complete ? std::optional{last->id + 1} : number_for_old_input(now)});
-  inherited_ = complete ? std::optional{term_of(last->id, last->born)} : std::nullopt;
+  inherited_ = complete ? std::optional{takeover_->numbered_in} : std::nullopt;
   appointed_ = may_splice_ = true;
   news_.push_back(
       fmt::format("this server is now the acting origin (term {}){}", takeover_->term,
@@ -279,14 +279,13 @@ void Partnership::heed_witnesses() {
   const SegmentId number = health_.witnessed;
   if (!origin_.ready() || !member_.copier().shelf().stocked() || std::exchange(witnessed_, number) == number)
     return;
-  if (number > takeover_->ended_at)
-    member_.note_witnessed(number, takeover_->replaced != 0 ? takeover_->replaced : takeover_->term);
+  if (number > takeover_->ended_at) member_.note_witnessed(number, takeover_->replaced);
 }
 
 // We may be gone before we act, and the witness before the next start.
 void Partnership::keep_witnesses_word(Instant now) {
   if (health_.witnessed != 0 && health_.clock)
-    member_.note_forgotten(now, health_.witnessed, term_of(health_.witnessed, *health_.clock));
+    member_.note_forgotten(now, health_.witnessed, health_.highest_term);
 }
 
 void Partnership::splice(Instant now) {
@@ -304,11 +303,6 @@ void Partnership::splice(Instant now) {
     // An exact splice takes back the end of an input, but not the organizer's.
     if (takeover_->follows_order && member_.knows_end_at(*spliced_after_)) joint_ = Joint::kFollowsEnd;
   }
-  const bool break_ahead =
-      reserve_.next() != nullptr && breaks_.lower_bound(reserve_.next()->born) != breaks_.end();
-  const bool follows_end = takeover_->accounted && member_.knows_end_at(member_.highest_published());
-  const bool begins_event = (takeover_->replaced == 0 || follows_end) && !member_.may_be_replaced(now);
-  if (break_ahead || (splice != Splice::kExact && !begins_event)) note_break();
   // Naming a segment that we lack shows every archive the hole, for as long as there is one.
   if (splice != Splice::kExact && member_.highest_published() > member_.state().stored.number) {
     spliced_after_ = member_.highest_published();
@@ -354,12 +348,6 @@ void Partnership::splice(Instant now) {
   origin_.go_on(now);
 }
 
-// What follows the break waits for the mark, or a crash could leave an archive that passes for whole.
-void Partnership::note_break() {
-  member_.note_break();
-  awaits_mark_ = true;
-}
-
 // After a handover our numbers are in another server's term. If that one loses its disk, and etcd forgets
 // too, it may begin the term again, at the clock's reading then. So we stay below the reading at which we
 // last heard it. Numbers rise some thirty times slower than the clock, so that is rarely reached.
@@ -367,15 +355,16 @@ void Partnership::leave_inherited_numbers(Instant now) {
   if (!origin_.ready()) return;
   const Instant heard = member_.last_heard_owner(now, *inherited_);
   if (heard == now ||
-      time_of(origin_.last_number(), *inherited_) + kClockDoubt < origin_.announcer().event_time(heard))
+      origin_.last_number() < number_at(origin_.announcer().event_time(heard) - kClockDoubt, *inherited_))
     return;
   origin_.leap(now);
   inherited_.reset();
 }
 
 void Partnership::keep_up_with_clock(Instant now) {
-  const Duration lag = origin_.announcer().event_time(now) -
-                       time_of(origin_.last_number(), inherited_.value_or(takeover_->term));
+  const SegmentId allowed =
+      number_at(origin_.announcer().event_time(now), inherited_.value_or(takeover_->term));
+  const Duration lag = (allowed - origin_.last_number()) * 1ms;
   if (lag < (now - health_.last_input > kIdle ? kIdleLag : kLongestLag)) return;
   origin_.leap(now);
   inherited_.reset();
@@ -392,6 +381,7 @@ void Partnership::note_numbered(Segment& segment) {
   const bool is_theirs = last != nullptr && last->id > last_own_;
   if (!lateness_) lateness_ = is_theirs ? segment.born - last->born : kMostSkew;
   segment.known = std::exchange(known_, {});
+  segment.run.event = member_.newest_event();
   segment.previous = std::exchange(spliced_after_, {}).value_or(segment.previous);
   // One that names nothing leaves a doubt that no partner can settle.
   if (segment.previous == 0 && witnessed_ > takeover_->ended_at) segment.previous = witnessed_;
@@ -476,7 +466,7 @@ void Partnership::watch_for_end(Instant now) {
     const SegmentId last = ender->state.last;
     if (contains(member_.copier().shelf().held(), last)) last_of_event_ = last;
     const bool is_whole = last == last_of_event_ && !member_.incomplete() && !ender->state.incomplete &&
-                          member_.mark_is_stored(now);
+                          member_.notes_are_stored(now);
     dismissal_ = is_whole ? std::optional{last} : std::nullopt;
   }
   if (member_.election().is_outlived() || (saw_end_ && now - last_needed_ > kEndWait))

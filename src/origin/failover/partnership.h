@@ -39,7 +39,7 @@ class Partnership final : public Node {
   void advance(Instant now, bool stored);
 
   [[nodiscard]] bool has_cut() const {
-    return spliced_ && acting() && !awaits_mark_ && thawed_ == kNever && reserve_.next() != nullptr;
+    return spliced_ && acting() && !awaits_notes_ && thawed_ == kNever && reserve_.next() != nullptr;
   }
   [[nodiscard]] std::optional<Cut> poll_cut();
   // For each segment as it is numbered. The first after a splice records what it follows, and how.
@@ -77,7 +77,7 @@ class Partnership final : public Node {
  private:
   [[nodiscard]] bool acting() const { return member_.state().role == standby::Role::kActing; }
   [[nodiscard]] bool is_idle() const {
-    return acting() && origin_.ready() && !awaits_mark_ && thawed_ == kNever && !awaits_clearance();
+    return acting() && origin_.ready() && !awaits_notes_ && thawed_ == kNever && !awaits_clearance();
   }
   void await_relief(Instant now);
   void take_copies(Instant now);
@@ -90,7 +90,6 @@ class Partnership final : public Node {
   void heed_witnesses();
   void keep_witnesses_word(Instant now);
   void splice(Instant now);
-  void note_break();
   void leave_inherited_numbers(Instant now);
   void keep_up_with_clock(Instant now);
   void step_down(Instant now, bool stored);
@@ -107,7 +106,7 @@ class Partnership final : public Node {
   Instant last_birth_ = kLongAgo;  // Of our input.
   Instant resumed_ = kLongAgo;     // The birth with which it last went on after a pause.
   std::set<Instant> breaks_;       // All such births in the reserve, and those after a missing frame.
-  bool awaits_mark_ = false;
+  bool awaits_notes_ = false;
   Instant thawed_ = kNever;         // Until we have heard whether we are still the origin.
   Instant storing_since_ = kNever;  // Since then our disk has had work, and finished none.
   bool has_tracker_ = false;

@@ -19,11 +19,12 @@ bool take_field(std::string_view& text, std::string_view name, auto& number, int
 std::string to_text(const Record& record) {
   return fmt::format(
       "term {} holder {:x} segment {} born_ms {} audience {:d} alone_from {} ended {:d} without {:x} "
-      "first_term {} tickets {:d} ending {} ended_at {} end_ms {}",
+      "first_term {} tickets {:d} ending {} ended_at {} end_ms {} event {} id {:x}",
       record.term, static_cast<std::uint64_t>(record.holder), record.published.number,
       record.published.born.time_since_epoch() / 1ms, record.reaches_audience, record.alone_from,
       int{record.ended} + int{record.by_input}, record.without, record.first_term, record.has_tickets,
-      static_cast<int>(record.ending), record.ended_at, record.end_time.time_since_epoch() / 1ms);
+      static_cast<int>(record.ending), record.ended_at, record.end_time.time_since_epoch() / 1ms,
+      record.published.event.ordinal, record.published.event.random);
 }
 
 // Earlier versions wrote fewer fields.
@@ -41,6 +42,7 @@ Result<Record> parse_record(std::string_view text) {
   int ending = 0;
   std::uint64_t ended_at = 0;
   std::uint64_t end_ms = 0;
+  EventId event;
   const bool valid =
       take_field(text, "term ", term) && take_field(text, " holder ", holder, 16) &&
       (text.empty() || (take_field(text, " segment ", number) && take_field(text, " born_ms ", born_ms) &&
@@ -50,12 +52,14 @@ Result<Record> parse_record(std::string_view text) {
         take_field(text, " without ", without, 16) && take_field(text, " first_term ", first_term))) &&
       (text.empty() || (take_field(text, " tickets ", tickets) && take_field(text, " ending ", ending))) &&
       (text.empty() || take_field(text, " ended_at ", ended_at)) &&
-      (text.empty() || take_field(text, " end_ms ", end_ms));
+      (text.empty() || take_field(text, " end_ms ", end_ms)) &&
+      (text.empty() ||
+       (take_field(text, " event ", event.ordinal) && take_field(text, " id ", event.random, 16)));
   if (!valid || term >= kLastTerm || (number | born_ms | alone_from | ended_at | end_ms) >> 48 != 0)
     return fail("the event's key in etcd holds something else; delete it");
   return Record{term,
                 MemberId{holder},
-                {static_cast<SegmentId>(number), EventTime{static_cast<std::int64_t>(born_ms) * 1ms}},
+                {static_cast<SegmentId>(number), EventTime{static_cast<std::int64_t>(born_ms) * 1ms}, event},
                 audience != 0,
                 0,
                 static_cast<SegmentId>(alone_from),

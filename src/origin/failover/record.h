@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "base/result.h"
+#include "base/segment.h"
 #include "base/term.h"
 
 namespace mixcast::standby {
@@ -34,8 +35,12 @@ constexpr Servers server_of(Term rank) { return Servers{1} << rank % 64; }
 struct Progress {
   SegmentId number = 0;  // The highest.
   EventTime born;        // The latest birth.
+  EventId event;         // The one with the highest ordinal.
 
-  void add(const Progress& other) { *this = {std::max(number, other.number), std::max(born, other.born)}; }
+  void add(const Progress& other) {
+    *this = {std::max(number, other.number), std::max(born, other.born),
+             other.event.ordinal > event.ordinal ? other.event : event};
+  }
   bool operator==(const Progress&) const = default;
 };
 

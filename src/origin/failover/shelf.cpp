@@ -1,7 +1,5 @@
 #include "origin/failover/shelf.h"
 
-#include "origin/archive/high_water.h"
-
 namespace mixcast::standby {
 namespace {
 
@@ -15,9 +13,10 @@ Shelf::Shelf(Progress stored, Notes notes, Term stored_term)
   add_pruned({});
 }
 
-void Shelf::take_stock(const Numbers& held) {
+void Shelf::take_stock(const Stock& stock) {
+  last_of_terms_.insert(stock.last_of_terms.begin(), stock.last_of_terms.end());
   stocked_ = true;
-  for (Numbers* numbers : {&held_, &taken_, &offered_}) *numbers += held;
+  for (Numbers* numbers : {&held_, &taken_, &offered_}) *numbers += stock.held;
 }
 
 void Shelf::add_published(const Segment& segment) {
@@ -85,10 +84,17 @@ const Segment* Shelf::in_memory(SegmentId id) const {
   return found != published_.end() && found->id == id ? &*found : nullptr;
 }
 
+Witness Shelf::last_of(Term term) const {
+  const auto found = last_of_terms_.find(term);
+  return found != last_of_terms_.end() ? found->second : Witness{};
+}
+
 void Shelf::hold(const Segment& segment) {
   held_.add(segment.id);
   if (segment.id > stored_.number) stored_term_ = term_of(segment);
-  stored_.add({segment.id, segment.born});
+  if (Witness& last = last_of_terms_[term_of(segment)]; segment.id > last.number)
+    last = {segment.id, segment.born};
+  stored_.add({segment.id, segment.born, segment.run.event});
 }
 
 }  // namespace mixcast::standby

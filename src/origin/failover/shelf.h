@@ -16,7 +16,7 @@ class Shelf {
  public:
   Shelf(Progress stored, Notes notes, Term stored_term = 0);
 
-  void take_stock(const Numbers& held);
+  void take_stock(const Stock& stock);
   // Once it is durable.
   void add_published(const Segment& segment);
   // False if it is here already.
@@ -39,10 +39,15 @@ class Shelf {
   [[nodiscard]] Progress stored() const { return stored_; }
   // That of the segment with the highest number.
   [[nodiscard]] Term stored_term() const { return stored_term_; }
+  // The highest segment of that term that has been on this disk, or none.
+  [[nodiscard]] Witness last_of(Term term) const;
   [[nodiscard]] const Notes& notes() const { return notes_; }
   [[nodiscard]] bool inside_event() const { return notes_.inside_event(stored_.number); }
   // On disk or on their way there.
   [[nodiscard]] const Numbers& taken() const { return taken_; }
+  [[nodiscard]] bool lacks(SegmentId id) const {
+    return stocked_ ? id != 0 && !contains(taken_, id) : id > stored_.number;
+  }
   // What it lends: all that it holds but fresh copies, which a third partner gets from their publisher.
   [[nodiscard]] const Numbers& offered() const { return offered_; }
   [[nodiscard]] const Copied& copied() const { return copied_; }
@@ -61,6 +66,7 @@ class Shelf {
   Numbers offered_;
   Progress stored_;
   Term stored_term_;
+  std::map<Term, Witness> last_of_terms_;
   Notes notes_;
   Copied copied_;
   std::deque<Segment> published_;

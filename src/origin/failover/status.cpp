@@ -107,7 +107,7 @@ Status describe(Instant now, const Election& election, std::span<const Partner> 
         "No fit server is left, so nothing is being published: {}. Start its partner, or order it on with "
         "`mixcast handover --force`{}.",
         explain("this one", own.flaw),
-        own.flaw == Flaw::kDropsTickets ? "" : ", which marks its archive as incomplete");
+        own.flaw == Flaw::kDropsTickets ? "" : ", which leaves its archive incomplete");
   } else if (election.gives_way() && !status.partner_acts) {
     status.no_fit_server =
         "No fit server is left, so nothing is being published: only this one's partner has some of the "

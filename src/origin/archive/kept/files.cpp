@@ -134,15 +134,12 @@ Bytes read_mark(const Path& file) {
   return {};
 }
 
-Duration longest_lull(const Path& data, EventTime from, EventTime to) {
-  std::set<EventTime> births{from, to};
+std::set<EventTime> births_of_kept(const Path& data) {
+  std::set<EventTime> births;
   for (const Path& file : list_owed(data).value_or(std::set<Path>{})) {
-    const Held held = read_held(file).value_or(Held{});
-    for (const EventTime born : {held.first.born, held.last.born}) births.insert(std::clamp(born, from, to));
+    if (const auto held = read_held(file)) births.insert({held->first.born, held->last.born});
   }
-  Duration longest{};
-  for (const EventTime born : births) longest = std::max(longest, born - std::exchange(from, born));
-  return longest;
+  return births;
 }
 
 void note_held(const Path& file, const Held& held) {

@@ -73,8 +73,8 @@ Bytes read_mark(const Path& file);
 // The files that are there, and those that should be.
 Result<std::set<Path>> list_owed(const Path& data);
 
-// The longest time between those two in which nothing was kept.
-[[nodiscard]] Duration longest_lull(const Path& data, EventTime from, EventTime to);
+// Of the first and the last cut of each file.
+[[nodiscard]] std::set<EventTime> births_of_kept(const Path& data);
 
 // A file that is gone, or of which a part cannot be read.
 struct KeptLoss {

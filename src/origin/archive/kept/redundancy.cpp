@@ -2,18 +2,10 @@
 
 #include "media/skew.h"
 #include "origin/archive/archive_reader.h"
+#include "origin/archive/catalog.h"
 
 namespace mixcast {
 namespace {
-
-// Two servers with the same input usually date a frame less differently than this.
-constexpr Duration kDatingDoubt = 1s;
-
-// A lone origin keeps only what had to wait, and so did every server before format 4.
-bool may_repeat_segments(const Path& file, const Held& held) {
-  return held.first.previous == 0 && held.last.born != Held{}.last.born &&
-         !file.stem().string().ends_with("-3");
-}
 
 bool is_redundant(const Path& data, std::span<const ChunkSummary> chunks, const Path& file,
                   const Held& held) {
@@ -32,8 +24,8 @@ bool is_redundant(const Path& data, std::span<const ChunkSummary> chunks, const 
   if (numbers.last == 0 || !read_archive(data, add, numbers)) return false;
   const EditList alone = editor.finish();
   if (alone.clips.empty() || alone.clips.front().born > from + kDatingDoubt ||
-      alone.clips.back().born < to - kDatingDoubt || alone.gaps.size() > 1 || !alone.holes.empty() ||
-      !alone.guesses.empty() || !alone.input_gaps.empty())
+      alone.clips.back().born < to - kDatingDoubt || alone.gaps.size() > 1 || !alone.guesses.empty() ||
+      !alone.input_gaps.empty())
     return false;
   const auto kept = read_chunk(file, held.last.id);
   if (!kept || kept->segments.empty() || kept->segments.back().id < held.last.id) return false;
@@ -42,6 +34,12 @@ bool is_redundant(const Path& data, std::span<const ChunkSummary> chunks, const 
 }
 
 }  // namespace
+
+// A lone origin keeps only what had to wait, and so did every server before format 4.
+bool may_repeat_segments(const Path& file, const Held& held) {
+  return held.first.previous == 0 && held.last.born != Held{}.last.born &&
+         !file.stem().string().ends_with("-3");
+}
 
 bool Thinner::step() {
   if (!retention_.keep_bytes && disk_.free_bytes(data_).value_or(kShortOfRoom) >= kShortOfRoom) return false;
@@ -75,25 +73,6 @@ std::optional<EventTime> partners_input_reaches(const Path& data, EventTime from
       reach = std::max(reach, std::optional{held->last.born});
   }
   return reach;
-}
-
-bool may_have_been_needed(const KeptLoss& loss, const EditList& list, std::size_t begin, std::size_t end) {
-  if (begin == end || !may_repeat_segments(loss.file, loss.held)) return true;
-  const EventTime first = loss.held.first.born;
-  const EventTime last = loss.held.last.born;
-  const std::vector<Clip>& clips = list.clips;
-  const bool was_pruned_into = begin == 0 && list.begins_after != 0 && last >= clips[0].born;
-  if ((first < clips[begin].born - kDatingDoubt && !was_pruned_into) ||
-      last > clips[end - 1].born + kDatingDoubt)
-    return true;
-  const auto is_near = [&](EventTime from, EventTime to) {
-    return from - kMostSkew <= last && first <= to + kMostSkew;
-  };
-  return std::ranges::any_of(list.gaps,
-                             [&](std::size_t at) {
-                               return begin < at && at < end && is_near(clips[at - 1].born, clips[at].born);
-                             }) ||
-         std::ranges::any_of(list.input_gaps, [&](EventTime at) { return is_near(at, at); });
 }
 
 }  // namespace mixcast

@@ -30,8 +30,7 @@ class Thinner {
 // How far the input of any server with partners is here, if some of it was read between those times.
 [[nodiscard]] std::optional<EventTime> partners_input_reaches(const Path& data, EventTime from, EventTime to);
 
-// Whether the clips from `begin` to `end` may lack something that the lost file had.
-[[nodiscard]] bool may_have_been_needed(const KeptLoss& loss, const EditList& list, std::size_t begin,
-                                        std::size_t end);
+// Whether the file may hold input that was published too.
+[[nodiscard]] bool may_repeat_segments(const Path& file, const Held& held);
 
 }  // namespace mixcast

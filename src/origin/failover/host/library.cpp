@@ -3,7 +3,6 @@
 #include <ranges>
 
 #include "origin/archive/archive_reader.h"
-#include "origin/archive/incomplete.h"
 
 namespace mixcast::standby {
 namespace {
@@ -36,8 +35,11 @@ void Library::take_stock() {
   }
   Stock stock;
   std::erase_if(chunks, [&](const ChunkSummary& chunk) { return chunk.head.id >= from; });
-  for (const ChunkSummary& chunk : chunks)
+  for (const ChunkSummary& chunk : chunks) {
     stock.held.add(from_to(chunk.head.id, std::min(chunk.last, from - 1)));
+    if (Witness& last = stock.last_of_terms[term_of(chunk.head)]; chunk.last > last.number)
+      last = {chunk.last, chunk.last_born};
+  }
   std::ignore =
       read_archive(data_, [&](const Segment& segment) { return stock.add(segment), Result<>{}; }, {from});
   mailbox_.put(std::move(stock));
@@ -82,7 +84,7 @@ void Library::carry_out(const Read& read) {
 
 void Library::carry_out(Write write) {
   writer_.post([this, write = std::move(write)](const std::stop_token&) {
-    mailbox_.put(WasWritten{apply_mark().and_then([&] { return store(write.copies); })});
+    mailbox_.put(WasWritten{store(write.copies)});
   });
 }
 
@@ -99,20 +101,11 @@ void Library::carry_out(const Vouch& vouch) {
   });
 }
 
-void Library::carry_out(const Mark& mark) {
-  writer_.post([this, mark](const std::stop_token&) {
-    mark_ = mark;
-    apply_mark().or_else(warn);
-    mailbox_.put(WasMarked{});
-  });
-}
-
 void Library::inspect(bool probe) {
   writer_.post([this, probe](const std::stop_token&) {
     if (probe || !takes_syncs_) takes_syncs_ = !vouch_file_ || vouch_file_->probe();
-    const bool writable = apply_mark().has_value() && takes_syncs_;
-    mailbox_.put(Room{writable && (retention_.oldest_gives_way ||
-                                   disk_.free_bytes(data_).value_or(kLeastRoom) >= kLeastRoom)});
+    mailbox_.put(Room{takes_syncs_ && (retention_.oldest_gives_way ||
+                                       disk_.free_bytes(data_).value_or(kLeastRoom) >= kLeastRoom)});
   });
 }
 
@@ -133,12 +126,6 @@ Result<> Library::store(std::span<const Segment> copies) {
   Result<> committed = copies_->commit(copies);
   if (!committed) copies_.reset();
   return committed;
-}
-
-Result<> Library::apply_mark() {
-  if (!mark_) return {};
-  const auto& why = mark_->why_incomplete;
-  return (why ? mark_incomplete(data_, *why) : mark_complete(data_)).map([&] { mark_.reset(); });
 }
 
 }  // namespace mixcast::standby

@@ -16,15 +16,13 @@ class Library {
   void carry_out(Write write);
   void carry_out(const Note& note);
   void carry_out(const Vouch& vouch);
-  void carry_out(const Mark& mark);
-  // Reports a Room, and tries again to set a mark that could not be. With `probe` the disk must take a sync.
+  // Reports a Room. With `probe` the disk must take a sync.
   void inspect(bool probe);
 
  private:
   void take_stock();
   void verify(const ChunkSummary& summary);
   Result<> store(std::span<const Segment> copies);
-  Result<> apply_mark();
 
   const Path data_;
   const Retention retention_;
@@ -36,7 +34,6 @@ class Library {
   Result<VouchFile> vouch_file_;
   bool takes_syncs_ = true;
   SegmentId last_copy_ = 0;
-  std::optional<Mark> mark_;  // Not yet on disk.
 
   Worker reader_;
   Worker writer_;

@@ -1,0 +1,108 @@
+// The catalog's side that reads and writes a folder.
+#include <fcntl.h>
+
+#include <algorithm>
+#include <sstream>
+
+#include "origin/archive/catalog.h"
+#include "origin/archive/kept/files.h"
+
+namespace mixcast {
+namespace {
+
+std::string name_of(const RunNote& note) {
+  const auto& [first, term, event] = note.run;
+  return fmt::format("{}-{:016x}-{:015}-{}-{}.run", event.ordinal, event.random, first, term,
+                     note.began.time_since_epoch() / 1ms);
+}
+
+std::optional<RunNote> parse_name(std::string name) {
+  std::ranges::replace(name, '-', ' ');
+  std::istringstream fields{name};
+  RunId run;
+  std::int64_t ms = 0;
+  fields >> run.event.ordinal >> std::hex >> run.event.random >> std::dec >> run.first >> run.term >> ms;
+  if (!fields || (run.first | ms) >> 48 != 0) return std::nullopt;
+  return RunNote{run, EventTime{ms * 1ms}};
+}
+
+Result<StoredRuns> read_runs(const Path& folder) {
+  return summarize_archive(folder).map([](const std::vector<ChunkSummary>& chunks) {
+    StoredRuns runs;
+    for (const ChunkSummary& chunk : chunks) runs.add(chunk);
+    return runs;
+  });
+}
+
+// The catalog has `first` as a run without an event.
+EventId choose_from(const Catalog& catalog, const Segment& first) {
+  const StoredRun& run = *catalog.run_below(first.id);
+  EventId id = catalog.events()[run.event].id;
+  if (id.random == 0) id.random = Reader{fresh_seed()}.u64() | 1;
+  if (std::ranges::count(catalog.runs(), run.event, &StoredRun::event) > 1) return id;
+
+  std::uint32_t highest = 0;
+  for (const StoredRun& each : catalog.runs()) highest = std::max(highest, each.id.event.ordinal);
+  for (const Note& note : catalog.notes().of_terms) highest = std::max(highest, note.event.ordinal);
+  // An old or empty disk has missed that event's beginning.
+  const EventId heard_of = first.run.event;
+  const bool is_last =
+      run.event > 0 && catalog.events()[run.event - 1].id == heard_of && !catalog.events()[run.event - 1].end;
+  if ((is_last || heard_of.ordinal > highest) && !run.follows_end() &&
+      first.born - first.known.born <= kLongestBreak)
+    return heard_of;
+  return {std::max({id.ordinal, highest + 1, heard_of.ordinal + 1}), id.random};
+}
+
+}  // namespace
+
+Result<> write_run_note(const Path& folder, const RunNote& note) {
+  const Path path = folder / name_of(note);
+  if (Fd{::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644)}) return {};
+  return fail_errno("cannot write {}", path.string());
+}
+
+std::set<RunNote> read_run_notes(const Path& folder) {
+  std::set<RunNote> notes;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry{folder, error}, end; entry != end; entry.increment(error)) {
+    if (entry->path().extension() != ".run") continue;
+    if (const auto note = parse_name(entry->path().stem())) notes.insert(*note);
+  }
+  return notes;
+}
+
+Catalog::Silence silence_in(const Path& folder) {
+  return [folder, births = std::optional<std::set<EventTime>>{}](EventTime from, EventTime to) mutable {
+    if (!births) births = births_of_kept(folder);
+    for (auto born = births->upper_bound(from); born != births->end() && *born < to; from = *born++) {
+      if (*born - from > kLongestBreak) return true;
+    }
+    return to - from > kLongestBreak;
+  };
+}
+
+Result<Catalog> read_catalog(const Path& folder) {
+  return read_runs(folder).and_then([&](StoredRuns runs) {
+    return read_notes(folder).map([&](Notes notes) {
+      return Catalog{std::move(runs), std::move(notes), read_run_notes(folder), silence_in(folder)};
+    });
+  });
+}
+
+Result<EventId> choose_event(const Path& folder, const Segment& first) {
+  // A failover must not wait for the spares' marks to be read, and earlier runs have made their choice.
+  const auto silence = [&](EventTime from, EventTime to) {
+    return to != first.born || silence_in(folder)(from, to);
+  };
+  return read_runs(folder).and_then([&](StoredRuns runs) {
+    const StoredRun run{{.first = first.id}, first.id,       first.id,   first.born,
+                        first.born,          first.previous, first.joint};
+    runs.all.insert(std::ranges::upper_bound(runs.all, run.first, {}, &StoredRun::first), run);
+    return read_notes(folder).map([&](Notes notes) {
+      return choose_from({std::move(runs), std::move(notes), read_run_notes(folder), silence}, first);
+    });
+  });
+}
+
+}  // namespace mixcast

@@ -1,0 +1,139 @@
+#include "origin/failover/seals.h"
+
+#include <algorithm>
+
+namespace mixcast::standby {
+namespace {
+
+Note about(NoteKind kind, Witness segment, Term term) {
+  return {.kind = kind,
+          .number = segment.number,
+          .term = term,
+          .time = floor<std::chrono::milliseconds>(segment.born)};
+}
+
+Note at_time(NoteKind kind, EventTime time, Term term = 0) {
+  return {kind, time.time_since_epoch() / 1ms, term};
+}
+
+}  // namespace
+
+void Seals::advance(const View& view) {
+  if (view.clock) watch_contact(view);
+  if (copier_.has_unstored_notes()) return;
+  seal_ended(view.own);
+  for (const Partner& each : view.partners) seal_ended(each.state);
+  note_lacking(view);
+  if (copier_.shelf().stocked()) seal_past_terms(view);
+}
+
+void Seals::prepare(Term term) {
+  if (!is_prepared(term)) only_prepared_.insert(term);
+  copier_.note_term(began(term));
+}
+
+// A term that follows an end can have published only in the next event.
+void Seals::open(Term term, Witness known, bool fenced) {
+  if (notes().ends.contains(known.number)) ++known.number;
+  copier_.note_term(about(NoteKind::kOpen, known, term));
+  if (!fenced) copier_.note_term({NoteKind::kLeave, known.number, term});
+  // That term's winner may have died before it could note the one before.
+  const Term earlier = copier_.shelf().stored_term();
+  if (earlier != 0 && earlier < term && copier_.shelf().inside_event() &&
+      !notes().find(NoteKind::kOpen, earlier) && !notes().find(NoteKind::kSeal, earlier))
+    open(earlier, known, false);
+}
+
+// One note shows a stretch that is lacking, however far that grows.
+void Seals::note_seen(Witness segment, Term term) {
+  const Numbers& taken = copier_.shelf().taken();
+  if (!copier_.shelf().lacks(segment.number)) return;
+  const auto shows_it = [&](const Note& each) {
+    const auto [low, high] = std::minmax(each.number, segment.number);
+    return each.kind == NoteKind::kSeen && each.term == term && copier_.shelf().lacks(each.number) &&
+           !intersects(taken, from_to(low, high));
+  };
+  if (std::ranges::none_of(notes().of_terms, shows_it))
+    copier_.note_term(about(NoteKind::kSeen, segment, term));
+}
+
+void Seals::note_once(const Note& note) {
+  if (!notes().find(note.kind, note.term)) copier_.note_term(note);
+}
+
+void Seals::seal_ended(const State& state) {
+  if (state.role != Role::kEnded) return;
+  note_once({NoteKind::kSeal, state.last, state.term});
+  if (state.ended != EventTime{}) copier_.note_term(at_time(NoteKind::kTime, state.ended));
+}
+
+void Seals::seal_past_terms(const View& view) {
+  const State& own = view.own;
+  for (const Note& note : notes().of_terms) {
+    if (note.term >= own.highest_term || (note.term == own.term && own.role != Role::kStandby)) continue;
+    const bool is_unused = only_prepared_.contains(note.term);
+    if (note == began(note.term) && !is_unused && !notes().find(NoteKind::kSeal, note.term)) {
+      Witness last = copier_.shelf().last_of(note.term);
+      // After a restart, only that note shows that we never stood.
+      if (last.number == 0 && notes().find(NoteKind::kOver, note.term)) continue;
+      // The disk may know that it has lost the term's last segments.
+      for (const SegmentId number : notes().reached) {
+        if (number > last.number && !contains(copier_.shelf().held(), number)) last = {number};
+      }
+      copier_.note_term(about(NoteKind::kSeal, last, note.term));
+    }
+    const bool is_lost = note.kind == NoteKind::kOpen && rank_.owns(note.term) && !is_prepared(note.term);
+    if ((is_unused || is_lost) && view.clock) note_once(at_time(NoteKind::kOver, *view.clock, note.term));
+  }
+}
+
+// What a running origin has stored in the last second is on its way.
+void Seals::note_lacking(const View& view) {
+  for (std::size_t i = 0; const Partner& partner : view.partners) {
+    const State& state = partner.state;
+    for (const auto& stretch : copier_.lacking_from(i++)) note_seen({last(stretch)}, state.highest_term);
+    const Witness newest{state.stored.number, state.stored.born};
+    if (!state.acts() && !copier_.is_level_with(view.now, i - 1)) note_seen(newest, state.term);
+    // The last word of a partner that has fallen silent shows how far its input had come.
+    auto& [number, since] = last_words_[partner.address];
+    if (std::exchange(number, newest.number) != newest.number) since = view.now;
+    if (!partner.alive(view.now) && view.now - since >= kSilence && copier_.shelf().lacks(number))
+      copier_.note_term(about(NoteKind::kSeen, newest, state.term));
+  }
+  if (view.completeness.lags())
+    note_seen(view.completeness.known(), view.own.acts() ? 0 : view.own.highest_term);
+}
+
+// etcd tells of every election, unless it has been wiped or rolled back. Then only the partners can.
+void Seals::watch_contact(const View& view) {
+  const Record& record = view.registrar.record();
+  const Instant asked = view.registrar.asked();
+  if (asked == kLongAgo) return;
+  const Shelf& shelf = copier_.shelf();
+  const Instant before = std::exchange(confirmed_, asked);
+  const Note cut_off =
+      at_time(NoteKind::kCutOff, revision_ ? *view.clock - (view.now - before) : shelf.stored().born);
+  const bool has_forgotten =
+      revision_ ? record.revision < *revision_ : record.term < shelf.stored_term() && shelf.inside_event();
+  revision_ = record.revision;
+
+  const auto is_alive = [&](const Partner& each) { return each.alive(view.now); };
+  const bool is_silent = view.now - asked > (view.ends ? kSilence : 2 * kRenewalPeriod);
+  if (has_forgotten) {
+    until_etcd_answers_.reset();
+    copier_.note_term(cut_off);
+  } else if (until_etcd_answers_) {
+    if (!is_silent && record.term <= view.own.term)
+      copier_.note_term({NoteKind::kMet, until_etcd_answers_->number});
+    if (!is_silent) until_etcd_answers_.reset();
+  } else if (view.own.acts() && is_silent && !std::ranges::all_of(view.partners, is_alive)) {
+    copier_.note_term(until_etcd_answers_.emplace(cut_off));
+  }
+  if (!view.completeness.is_level_with_all()) return;
+  until_etcd_answers_.reset();
+  for (const Note& note : notes().cuts_off()) {
+    if (EventTime{note.number * 1ms} < *view.clock - kFresh) copier_.note_term({NoteKind::kMet, note.number});
+  }
+}
+
+}  // namespace mixcast::standby

@@ -1,0 +1,64 @@
+#pragma once
+
+#include "origin/failover/completeness.h"
+
+namespace mixcast::standby {
+
+// Writes the notes by which an event proves itself whole (origin/archive/proof.h). A server neither vouches
+// for its archive nor stores an end before they are on its disk.
+//
+// An origin that has been replaced may have published more than anybody else knows of, under etcd's leave or
+// the organizer's order. So its successor notes the term as *open*, and only the very disk on which the term
+// *began* can *seal* it. An origin that may have been replaced unawares notes that it is *cut off*. Whoever
+// hears of a segment that has not come notes it as *seen*.
+class Seals {
+ public:
+  // One call's arguments.
+  struct View {
+    Instant now;
+    std::optional<EventTime> clock;
+    const State& own;
+    std::span<const Partner> partners;
+    const Registrar& registrar;
+    const Completeness& completeness;
+    bool ends = false;  // The event is about to.
+  };
+
+  // `disk` is as disk_id() gives it.
+  Seals(Rank rank, SegmentId disk, Copier& copier) : rank_(rank), disk_(disk), copier_(copier) {}
+
+  void advance(const View& view);
+
+  // We may stand for a term only once that is noted.
+  void prepare(Term term);
+  [[nodiscard]] bool is_prepared(Term term) const { return notes().of_terms.contains(began(term)); }
+  void note_stood_for(Term term) { only_prepared_.erase(term); }
+
+  // For a term that we have replaced, and whose holder has not said where it stopped. `fenced`: it had no
+  // leave.
+  void open(Term term, Witness known, bool fenced);
+  // For a segment that was stored in `term` or before. Its birth and that term may be unknown.
+  void note_seen(Witness segment, Term term);
+
+ private:
+  [[nodiscard]] const Notes& notes() const { return copier_.shelf().notes(); }
+  [[nodiscard]] Note began(Term term) const { return {NoteKind::kBegan, disk_, term}; }
+  void note_once(const Note& note);
+  void seal_ended(const State& state);
+  void seal_past_terms(const View& view);
+  void note_lacking(const View& view);
+  void watch_contact(const View& view);
+
+  Rank rank_;
+  SegmentId disk_;
+  Copier& copier_;
+  // If such a term turns out to have run, it did so on a disk that this one has replaced.
+  std::set<Term> only_prepared_;
+  std::map<Address, std::pair<SegmentId, Instant>> last_words_;
+  // Of etcd's last answer.
+  std::optional<std::int64_t> revision_;
+  Instant confirmed_ = kLongAgo;
+  std::optional<Note> until_etcd_answers_;
+};
+
+}  // namespace mixcast::standby
