@@ -9,13 +9,26 @@ The check that a draw is possible counts nothing for a phone, and 85% of a brows
 **Result** (simulated). `mixcast-lab sweep --seed 777001 --count 120 --max-viewers 120` at e1a192b3: **8 of 120 broke promise 3**, and none another promise.
 All eight also break before the changes to the auction. None had a lane without roots, or a viewer left with part of a stream.
 
-They are sorted here by their reports alone. None was traced, and none is mended.
+## The causes
 
-| Likely cause | Seeds | Evidence |
-| --- | --- | --- |
-| At 6 to 8 Mbit/s, SCTP's acknowledgements alone nearly fill an uplink of 300 kbit/s. The check of a draw does not count them | 777002, 777035, 777092 | Only that class suffers. Uplink queues reach 390 to 950 ms, also for phones, which push nothing |
-| A new browser believes in 2,000 kbit/s, which at 0.5 to 1 Mbit/s is many lanes, and grants them on a much slower line | 777014, 777040, 777021 | Queues of 190 to 460 ms; `overbooked_uplink` in two. In the last, most upload is also behind one address |
-| Captives that can reach only the origin | 777024 | Only the class behind symmetric NATs suffers |
-| Unknown | 777045 | One viewer missed 0.9 s |
+Seeds 777001 to 777240 at 34a37e05: **12 of 240 broke promise 3**. Eleven were run again with one hardship removed at a time. Each cell counts violations in one run.
 
-For the second cause, a browser could begin at the lesser of 2,000 kbit/s and 0.8 streams.
+| Seed | As drawn | Little loss | No hiccups | Uplinks of 2,200 or more | Native clients | Simple NATs | Cause |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 777002 | 12 | 14 | 13 | 0 | 0 | 12 | 1 |
+| 777035 | 1 | 1 | 1 | 0 | 0 | 1 | 1 |
+| 777092 | 3 | 1 | 2 | 0 | 0 | 3 | 1 |
+| 777176 | 1 | 1 | 1 | 0 | 0 | 1 | 1 |
+| 777014 | 10 | 5 | 0 | 0 | 0 | 10 | 2 |
+| 777021 | 35 | 39 | 43 | 0 | 0 | 9 | 2 and 3 |
+| 777132 | 8 | 7 | 8 | 6 | 0 | 10 | 3 |
+| 777149 | 4 | 1 | 3 | 4 | 0 | 1 | 3, perhaps |
+| 777024 | 2 | 2 | 1 | 2 | 1 | 2 | unknown |
+| 777040 | 4 | 5 | 0 | 1 | 1 | 4 | hiccups, and 2 |
+| 777045 | 1 | 0 | 0 | 0 | 0 | 1 | unknown |
+
+1. At 4 to 8 Mbit/s, SCTP's acknowledgments nearly fill an uplink of 300 to 700 kbit/s. At 6 Mbit/s they took 265 to 295 kbit/s, control traffic 100, and handshakes 100 to 140. Only a lower rung can help.
+2. A browser granted lanes that its line could not carry. [That is mended](browser-lines.md).
+3. A browser cannot reach a native viewer behind a NAT, and in these events those viewers have much of the upload. The sweep's check of a draw counts them all the same.
+
+The first guess from the reports alone put 777024 down to symmetric NATs. It breaks without them too.

@@ -16,7 +16,7 @@ struct Browser {
       held += handed - left;
       ramp.note_sent(now, handed);
       ramp.note_held_back(now, held);
-      queue = std::clamp<Duration>(queue + line.time_for(left) - kStep, 0ms, 200ms);
+      queue = std::clamp<Duration>(queue + line.time_for(left) - kStep, 0ms, buffer);
       if (now.time_since_epoch() % 120ms == 0ms)
         ramp.note_reading(now, {now - 40ms, queue + foreign_queue}, 2ms);
     }
@@ -31,6 +31,7 @@ struct Browser {
   Duration foreign_queue{};
   Duration keyframe{};  // Every two seconds, it uses all of its rate for so long.
   bool pads = false;
+  Duration buffer = 200ms;
 
   Instant now{1h};
   RateRamp ramp;
@@ -61,6 +62,12 @@ TEST(RateRamp, KeyframesShowTheLineThoughLittleOfItIsUsed) {
     }
     EXPECT_NEAR(sum / 100, 6'000, 600);
   }
+}
+
+TEST(RateRamp, BacksOffOnALineFarBelowItsFirstGuess) {
+  Browser browser{.line = Rate::kbps(450), .buffer = 5s};
+  browser.run_for(3s);
+  EXPECT_LE(browser.ramp.rate().to_kbps(), 450);
 }
 
 TEST(RateRamp, FollowsALineThatShrinks) {

@@ -150,11 +150,15 @@ Duration Lanes::cost(Instant now, wire::Lane lane) const {
   return age + (neighbors_.is_edge(supplier->peer) ? edge_toll(bidder_.receivers(lane)) : kCrowdedPenalty);
 }
 
+Duration Lanes::sharing_penalty(const Neighbor& neighbor) const {
+  return neighbor.sharing_penalty(store_.stream_rate() * (1.0 / wire::kLanes));
+}
+
 // Of several lanes on a windowed link, all but the first are worth moving before a keyframe shows it.
 Duration Lanes::wait_for_window(const Neighbor& supplier, wire::Lane lane) const {
   const auto from_it = [&](const Subscription& other) { return other.uses(supplier.id); };
   const bool shared = supplier.windowed && std::any_of(lanes_.begin(), lanes_.begin() + lane, from_it);
-  return shared ? supplier.sharing_penalty() : 0ms;
+  return shared ? sharing_penalty(supplier) : 0ms;
 }
 
 // A viewer that waits takes a lane only to pass it on to more than one.
@@ -219,10 +223,9 @@ int Lanes::fixed_lanes(const Neighbor& neighbor, const Needs& needs) const {
   return fixed;
 }
 
-// A lane that its few suppliers have long failed to bring may take another.
 bool Lanes::has_seat_for(Instant now, const Neighbor& neighbor, wire::Lane lane, bool pressed) const {
   if (!neighbors_.seats().available(now, neighbor.id, pressed ? broken_lane_ : SeatUse::kLane)) return false;
-  if (most_suppliers_ == wire::kLanes || now - content_[lane] > kStrandedWait) return true;
+  if (most_suppliers_ == wire::kLanes) return true;
   wire::Few<NeighborId, wire::kLanes> others;
   for (const Subscription& other : lanes_) {
     const auto& placed = other.changing() ? other.next() : other.current();
@@ -237,9 +240,9 @@ bool Lanes::add_options(Instant now, const Neighbor& neighbor, const Needs& need
                         schedule::LaneSnapshot& snapshot) const {
   const int index = static_cast<int>(snapshot.neighbors.size());
   int& room =
-      snapshot.neighbors.emplace_back(schedule::LaneSnapshot::Neighbor{0, neighbor.sharing_penalty()}).room;
+      snapshot.neighbors.emplace_back(schedule::LaneSnapshot::Neighbor{0, sharing_penalty(neighbor)}).room;
   const bool alive = neighbors_.takes_orders(now, neighbor);
-  const Duration sharing = neighbor.sharing_penalty() * fixed_lanes(neighbor, needs);
+  const Duration sharing = sharing_penalty(neighbor) * fixed_lanes(neighbor, needs);
 
   bool promising = false;
   int added_room = 0;

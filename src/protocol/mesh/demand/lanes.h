@@ -49,6 +49,7 @@ class Lanes {
   };
   using Needs = std::array<std::optional<Need>, wire::kLanes>;  // None for a lane that cannot move now.
 
+  [[nodiscard]] Duration sharing_penalty(const Neighbor& neighbor) const;
   [[nodiscard]] Duration wait_for_window(const Neighbor& supplier, wire::Lane lane) const;
   [[nodiscard]] bool wants(wire::Lane lane) const;
   [[nodiscard]] bool movable(Instant now, wire::Lane lane) const;

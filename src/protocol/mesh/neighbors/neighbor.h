@@ -8,6 +8,8 @@ namespace mixcast {
 // The facts about one neighbor. Only Neighborhood writes them: all other parts see a const Neighbor, and keep
 // what they think of it in a PerNeighbor of their own.
 struct Neighbor {
+  static constexpr std::int64_t kUsualWindow = 24'000;  // SCTP's, in bytes, at about 0.5% loss.
+
   NeighborId id;
   PeerId peer{};
   Instant opened;
@@ -29,9 +31,12 @@ struct Neighbor {
   wire::LaneSet served_lanes = 0;
 
   [[nodiscard]] bool supplies() const { return (granted_lanes & ordered_lanes) != 0; }
-  // How much later each further lane over this link makes its packets.
-  [[nodiscard]] Duration sharing_penalty() const {
-    return tuning::kSharingPenalty + (windowed ? 2 * path.round_trip() : 0ms);
+  // How much later each further lane over this link makes its packets. A lane that fills little of the window
+  // seldom waits for it, so near neighbors and low rungs share a link, and leave the supplier's seats to
+  // others.
+  [[nodiscard]] Duration sharing_penalty(Rate lane) const {
+    const std::int64_t in_flight = windowed ? lane.bytes_in(path.round_trip()) : 0;
+    return tuning::kSharingPenalty + 2 * path.round_trip() * std::min(in_flight, kUsualWindow) / kUsualWindow;
   }
   // The packets that it may be offered beyond its lanes.
   [[nodiscard]] int window_room() const {

@@ -16,6 +16,9 @@ constexpr double kHushOfUplink = 0.1;
 // Of a server's uplink. When roots fail, hundreds call, and even to refuse them all would make its lanes
 // late. So beyond this it answers only their statuses, and its receivers.
 constexpr double kSiege = 0.1;
+// A browser's SCTP acknowledges every second message, and each one that comes alone, with 93 bytes. At
+// 6 Mbit/s that takes 300 kbit/s of its uplink.
+constexpr std::size_t kAckBytesPerMessage = 56;
 constexpr std::size_t kLeads = 3;
 constexpr std::size_t kEdgeSearch = 400;
 
@@ -53,6 +56,10 @@ Exchange::Exchange(const Crypto& crypto, Neighborhood& neighbors, const Store& s
 
 const Neighbor* Exchange::receive(Instant now, const Datagram& datagram, wire::Packet& packet) {
   uplink_.note_behind(now - datagram.arrived);
+  if (in_browser()) {
+    uplink_.note_overhead(now, kAckBytesPerMessage);
+    control_.note_sent(kAckBytesPerMessage);
+  }
   const Neighbor* from = neighbors_.receive(now, datagram, packet);
   if (from == nullptr || !passes_.admit(now, *from, packet)) return nullptr;
   for (const wire::Message& message : packet.messages) {

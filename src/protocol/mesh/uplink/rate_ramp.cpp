@@ -16,7 +16,8 @@ constexpr Duration kMargin = 12ms;
 
 // Of what is proven: less is no burst, and a queue that it meets is not of our making.
 constexpr double kBurst = 0.6;
-// Of the rate. A line is not judged before that much has been tried.
+// Of the rate. A line is not judged before that much has been tried, unless our own sending keeps a long
+// queue.
 constexpr double kLeastProof = 0.3;
 constexpr double kFadePerSecond = 0.01;
 constexpr double kShrink = 0.9;  // For each reading.
@@ -49,10 +50,11 @@ void RateRamp::note_reading(Instant now, const QueueGauge::Reading& reading, Dur
   if (busy) tested_ = std::max(tested_, reading.sent);
   const bool burst = bound > std::min(proven_, rate_) * kBurst;
   if (burst && standing > kLongQueue) proven_ = std::max(bound, proven_ * kShrink);
+  const bool judged = proven_ > rate_ * kLeastProof || (busy && standing > kLongQueue);
   if (reading.queue < kQueue + std::min(jitter, kQueue)) {
     const double caution = std::min(to_seconds(now - limited_) / to_seconds(kCaution), 1.0);
     rate_ = std::max(rate_, bound * (1 + kGain * caution * caution));
-  } else if (burst && proven_ > rate_ * kLeastProof && (standing >= kQueue || busy)) {
+  } else if (burst && judged && (standing >= kQueue || busy)) {
     const Rate before = std::exchange(rate_, std::max(proven_ * kHeadroom, kLeast));
     limited_ = now;
     if (rate_ < before * 0.95) MIXCAST_TRACE("uplink.cut", {"rate_kbps", rate_}, {"queue_ms", reading.queue});
