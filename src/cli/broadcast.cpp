@@ -19,6 +19,7 @@ constexpr int kDefaultUploadKbps = 10'000;
 struct BroadcastFlags {
   BroadcastOptions options{.origin = {.listen = Address::v4(0, 7700)}, .control = Address::loopback(8701)};
   std::vector<std::string> inputs = kDefaultInputs;
+  std::vector<std::string> renditions;
   bool caps_net = false;
 };
 
@@ -57,6 +58,36 @@ bool is_moment(const std::string& text) {
          (std::chrono::year{std::stoi(date[1])} / std::stoi(date[2]) / std::stoi(date[3])).ok();
 }
 
+Result<> check_plan(BroadcastFlags& flags) {
+  InputPlan& plan = flags.options.plan;
+  for (const int number : plan.programs) {
+    if (std::ranges::count(plan.programs, number) > 1) return fail("--program: {} is given twice", number);
+  }
+  if (flags.renditions.empty()) return {};
+  if (plan.programs.size() > 1) return fail("--transcode takes one program, so give --program once");
+  if (flags.renditions.size() >= kMaxRungs)
+    return fail("--transcode: give it at most {} times", kMaxRungs - 1);
+  for (const std::string& text : flags.renditions) {
+    const auto rendition = Rendition::parse(text);
+    if (!rendition) return fail("--transcode: {}", rendition.error());
+    if (std::ranges::count(plan.renditions, rendition->height, &Rendition::height) > 0)
+      return fail("--transcode: the height {} is given twice", rendition->height);
+    plan.renditions.push_back(*rendition);
+  }
+  std::ranges::sort(plan.renditions, std::greater{}, &Rendition::height);
+  if (std::ranges::adjacent_find(plan.renditions, std::less_equal{}, &Rendition::kbps) !=
+      plan.renditions.end())
+    return fail("--transcode: a smaller picture must have a lower bitrate");
+  std::vector<std::string>& names = flags.options.config.rung_names;
+  if (names.empty()) {
+    names = {"source"};
+    for (const Rendition& each : plan.renditions) names.push_back(fmt::format("{}p", each.height));
+  }
+  if (names.size() == plan.renditions.size() + 1) return {};
+  return fail("--rung: name the source and then each --transcode, which makes {}",
+              plan.renditions.size() + 1);
+}
+
 Result<> check(BroadcastFlags& flags) {
   BroadcastOptions& options = flags.options;
   for (const std::string& input : flags.inputs) {
@@ -80,6 +111,7 @@ Result<> check(BroadcastFlags& flags) {
   options.uplink_assumed = options.config.uplink == Rate{};
   if (options.uplink_assumed) options.config.uplink = Rate::kbps(kDefaultUploadKbps);
   return check_writable(options.origin.data)
+      .and_then([&] { return check_plan(flags); })
       .and_then([&] { return check_link_size(options); })
       .and_then([&] { return check_web(options.page.web); })
       .and_then([&] { return is_pipe(options.page.poster) ? Result<>{} : check_poster(options.page.poster); })
@@ -87,6 +119,20 @@ Result<> check(BroadcastFlags& flags) {
       .and_then([&] { return check_standby(options.origin.standby); })
       .and_then([&] { return check_key(options.origin); })
       .and_then([&] { return check_reachable(options.origin.listen, options.config.event.trackers); });
+}
+
+void add_plan_flags(CLI::App& command, BroadcastFlags& flags) {
+  // Gives viewers on weak lines a picture. Off, since it delays everybody by about 0.5 s and takes CPU. Turn
+  // it on if the encoder cannot send a ladder itself (journal/transcoding.md).
+  command
+      .add_option("--transcode", flags.renditions,
+                  "Make a lower quality with FFmpeg, such as 480:1000; repeat it for each")
+      ->type_name("HEIGHT:KBPS");
+  command
+      .add_option("--program", flags.options.plan.programs,
+                  "Take only this program of the input's MPEG-TS; repeat it for a ladder, highest first")
+      ->type_name("NUMBER")
+      ->transform(decimal(1, UINT16_MAX));
 }
 
 void add_page_flags(CLI::App& command, WatchPageOptions& page) {
@@ -133,6 +179,7 @@ void add_broadcast_command(CLI::App& app) {
               "The one port, UDP and TCP, that viewers must be able to reach");
   add_origin_limits(command, options.origin, options.config)->default_str(std::to_string(kDefaultUploadKbps));
   add_rung_names(command, options.config.rung_names);
+  add_plan_flags(command, *flags);
   command
       .add_option("--data", options.origin.data,
                   "The folder for the key and the archive; by default ~/.local/state/mixcast")

@@ -111,6 +111,7 @@ void Cutter::release_held(PacketIndex end) {
 
 void Cutter::add_video(const Held& packet) {
   const Instant born = packet.born;
+  saw_video_ = true;
   // Only a frame shows that input is late. What was read just before it is no younger.
   open_.born = std::min(open_.born, born);
   // Nor can tables have waited for it that long: they were dated as a backlog, which it has proved not to be.

@@ -30,6 +30,7 @@ class Cutter {
   [[nodiscard]] Instant next_wakeup() const;
   [[nodiscard]] const ProgramTables& program() const { return reader_.tables(); }
   [[nodiscard]] bool saw_keyframe() const { return saw_keyframe_; }
+  [[nodiscard]] bool saw_video() const { return saw_video_; }
 
  private:
   // A packet, and what has become known of it.
@@ -70,6 +71,7 @@ class Cutter {
   Cut tables_;
   Instant tables_since_;  // They wait from then, however old they are.
   std::deque<Cut> cuts_;
+  bool saw_video_ = false;
   bool saw_keyframe_ = false;
   Instant last_input_ = kLongAgo;
   Instant next_cut_allowed_ = kLongAgo;

@@ -8,12 +8,11 @@ namespace {
 // For the next picture of a rung with few frames a second.
 constexpr Duration kLongestWait = 250ms;
 constexpr Duration kSilentRung = 1s;
-constexpr int kFailuresToWarn = 3;
 constexpr Duration kWarningPeriod = 30s;
 constexpr std::string_view kOutOfLine =
-    "the keyframes of the input's programs do not line up, so viewers cannot start in them or switch between "
-    "them. "
-    "Give all the same keyframe times and the same B-frame delay. With FFmpeg: "
+    "the keyframes of {} do not line up with the top rung's, so viewers do not get that; it is still "
+    "recorded. "
+    "Give all rungs the same keyframe times and the same B-frame delay. With FFmpeg: "
     "-force_key_frames 'expr:gte(t,n_forced)' -sc_threshold 0, and -bf 0 if the frame rates differ";
 
 }  // namespace
@@ -31,12 +30,13 @@ void LadderSplitter::add(Instant now, Segment segment) {
 
 void LadderSplitter::take_over_from(const LadderSplitter& other) {
   filter_ = other.filter_;
+  referee_ = other.referee_;
   ladder_ = other.ladder_;
   rungs_out_ = ladder_.size();
 }
 
 std::optional<LadderSplitter::Split> LadderSplitter::poll(Instant now) {
-  if (candidate_ && now >= candidate_->until) reject(candidate_->until);
+  if (candidate_ && now >= candidate_->until) candidate_.reset();
   if (splits_.empty() || (candidate_ && candidate_->id == splits_.front().segment.id)) return std::nullopt;
   Split split = std::move(splits_.front());
   splits_.pop_front();
@@ -65,25 +65,37 @@ void LadderSplitter::read(Instant now, const TsPacket& packet, Split& split) {
   const PacketReading& reading = reader_.add(packet);
   split.versions.resize(kMaxRungs + 1);
   filter_.filter(packet, kWholeStream, split.versions.back().media);
-  for (Rung rung = kTopRung; rung <= kMaxRungs; ++rung)
-    filter_.filter(packet, rung, split.versions[rung - kTopRung].media);
   const Rung rung = filter_.rung_of(packet.pid());
-  if (rung == kWholeStream || rung > kMaxRungs || packet.payload().empty()) return;
+  const bool is_video = rung != kWholeStream && rung <= kMaxRungs;
+  if (is_video && !admits(now, rung, reading)) return;
+  for (Rung each = kTopRung; each <= kMaxRungs; ++each)
+    filter_.filter(packet, each, split.versions[each - kTopRung].media);
+  if (!is_video || packet.payload().empty()) return;
   split.versions[rung - kTopRung].has_video = true;
   video_seen_[rung] = now;
   if (candidate_) judge(now, rung, packet, reading);
 }
 
+bool LadderSplitter::admits(Instant now, Rung rung, const PacketReading& reading) {
+  for (const AccessUnit& picture : reading.judged) {
+    referee_.note_picture(rung, picture.pts, picture.keyframe);
+    if (const auto why = picture.keyframe ? refusal() : std::nullopt) warn(now, *why);
+  }
+  return !referee_.refuses(rung);
+}
+
 void LadderSplitter::judge(Instant now, Rung rung, const TsPacket& packet, const PacketReading& reading) {
   std::optional<PacketIndex>& first = candidate_->first_packets[rung];
-  if (!first && !packet.starts_unit()) return reject(now);
+  if (!first && !packet.starts_unit()) return candidate_.reset();
   if (!first) candidate_->awaited[rung] = true;
   first = first.value_or(reading.index);
   for (const AccessUnit& picture : reading.judged) {
     if (!candidate_->awaited[rung] || picture.pes_packet() < *first) continue;
-    if (!picture.keyframe || picture.pes_packet() != *first || !picture.begins_pes()) return reject(now);
+    if (!picture.keyframe || picture.pes_packet() != *first || !picture.begins_pes())
+      return candidate_.reset();
     candidate_->awaited[rung] = false;
   }
+  for (Rung each = kTopRung; each <= kMaxRungs; ++each) candidate_->awaited[each] &= !referee_.refuses(each);
   const auto awaited = std::span{candidate_->awaited}.subspan(
       kTopRung, std::min<std::size_t>(filter_.videos().size(), kMaxRungs));
   if (filter_.complete() && std::ranges::count(awaited, true) == 0) accept(now);
@@ -93,12 +105,11 @@ void LadderSplitter::accept(Instant now) {
   Split& split =
       *std::ranges::find(splits_, candidate_->id, [](const Split& each) { return each.segment.id; });
   candidate_.reset();
-  failures_ = 0;
   if (ladder_.empty() && filter_.videos().size() < 2) return;
-  if (const auto why = flaw()) {
-    warn(now, fmt::format("the input's programs are no ladder: {}", *why));
-    if (ladder_.empty()) return;
-  }
+  referee_.note_switch_point();
+  flaw_ = flaw();
+  if (const auto why = refusal()) warn(now, *why);
+  if (flaw_ && ladder_.empty()) return;
   split.switch_point = true;
   if (Ladder ladder = describe(); ladder != ladder_) split.ladder = ladder_ = std::move(ladder);
   if (!names_.empty() && names_.size() != filter_.videos().size())
@@ -106,9 +117,21 @@ void LadderSplitter::accept(Instant now) {
          fmt::format("--rung names {} rungs, but the input has {}", names_.size(), filter_.videos().size()));
 }
 
-void LadderSplitter::reject(Instant now) {
-  candidate_.reset();
-  if (++failures_ >= kFailuresToWarn && filter_.videos().size() > 1) warn(now, std::string{kOutOfLine});
+std::optional<std::string> LadderSplitter::refusal() const {
+  if (filter_.videos().size() < 2) return std::nullopt;
+  if (flaw_)
+    return fmt::format(
+        "the input's programs are no ladder: {}. To choose among them, give `broadcast` --program", *flaw_);
+  std::vector<std::string> refused;
+  for (std::size_t i = 0; i < std::min<std::size_t>(filter_.videos().size(), kMaxRungs); ++i) {
+    if (referee_.refuses(i + kTopRung)) refused.push_back(name_of(i));
+  }
+  if (refused.empty()) return std::nullopt;
+  return fmt::format(kOutOfLine, fmt::join(refused, " and "));
+}
+
+std::string LadderSplitter::name_of(std::size_t program) const {
+  return program < names_.size() ? names_[program] : fmt::format("r{}", program);
 }
 
 std::optional<std::string> LadderSplitter::flaw() const {
@@ -130,7 +153,7 @@ Ladder LadderSplitter::describe() const {
   for (std::size_t i = 0, place = 0; i < filter_.videos().size(); ++i, ++place) {
     if (place < ladder.size() && is_audio(ladder[place])) ++place;
     if (place == kMaxRungs) break;
-    if (place == ladder.size()) ladder.push_back({i < names_.size() ? names_[i] : fmt::format("r{}", i)});
+    if (place == ladder.size()) ladder.push_back({name_of(i)});
     if (const int height = height_of(filter_.videos()[i]); height != 0) ladder[place].height = height;
   }
   if (filter_.has_audio() && ladder.size() < kMaxRungs && std::ranges::none_of(ladder, is_audio))

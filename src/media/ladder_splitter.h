@@ -3,6 +3,7 @@
 #include <deque>
 #include "base/segment.h"
 #include "media/rung_filter.h"
+#include "media/rung_referee.h"
 #include "media/stream_reader.h"
 
 namespace mixcast {
@@ -11,7 +12,7 @@ namespace mixcast {
 //
 // A *switch point* is a segment from which the next picture of each rung is a keyframe. That shows only when
 // those pictures have come, so a segment with a keyframe waits here for the other rungs: a few milliseconds,
-// if the encoder is set right. A rung whose video has stopped is not waited for.
+// if the encoder is set right. A rung whose video has stopped is not waited for, nor is one that is refused.
 //
 // A stream becomes a ladder at its first switch point. Until then, and if it has one program, it passes
 // whole.
@@ -35,6 +36,8 @@ class LadderSplitter {
   [[nodiscard]] std::optional<Split> poll(Instant now);
   // Why the input is not the ladder that it seems meant to be.
   [[nodiscard]] std::optional<std::string> poll_warning() { return std::exchange(warning_, std::nullopt); }
+  // The same for as long as it holds, if it keeps programs from being rungs.
+  [[nodiscard]] std::optional<std::string> refusal() const;
 
  private:
   struct Candidate {
@@ -49,7 +52,8 @@ class LadderSplitter {
   void read(Instant now, const TsPacket& packet, Split& split);
   void judge(Instant now, Rung rung, const TsPacket& packet, const PacketReading& reading);
   void accept(Instant now);
-  void reject(Instant now);
+  bool admits(Instant now, Rung rung, const PacketReading& reading);
+  [[nodiscard]] std::string name_of(std::size_t program) const;
   // Why the programs cannot be rungs.
   [[nodiscard]] std::optional<std::string> flaw() const;
   [[nodiscard]] Ladder describe() const;
@@ -64,7 +68,8 @@ class LadderSplitter {
   Ladder ladder_;
   std::size_t rungs_out_ = 0;  // In the ladder as poll() has told of it.
   std::array<std::optional<Instant>, kMaxRungs + 1> video_seen_;
-  int failures_ = 0;  // Of candidates, in a row.
+  RungReferee referee_;
+  std::optional<std::string> flaw_;  // At the latest keyframes that lined up.
   std::optional<std::string> warning_;
   Instant may_warn_ = kLongAgo;
 };

@@ -1,27 +1,11 @@
 #include "media/rung_filter.h"
 
-#include <bitstream/mpeg/psi/pat.h>
-#include "media/sections.h"
+#include "media/table_writer.h"
 
 namespace mixcast {
 namespace {
 
 constexpr int kStuffingPid = 0x1fff;
-
-Bytes pat_of(const ProgramMap& program, int transport_stream_id) {
-  Bytes pat(PAT_HEADER_SIZE + PAT_PROGRAM_SIZE + PSI_CRC_SIZE);
-  pat_init(pat.data());
-  pat_set_length(pat.data(), PAT_PROGRAM_SIZE);
-  pat_set_tsid(pat.data(), transport_stream_id);
-  psi_set_version(pat.data(), 0);
-  psi_set_current(pat.data());
-  std::uint8_t* entry = &pat[PAT_HEADER_SIZE];
-  patn_init(entry);
-  patn_set_program(entry, program.number);
-  patn_set_pid(entry, program.pmt_pid);
-  psi_set_crc(pat.data());
-  return pat;
-}
 
 }  // namespace
 
@@ -63,7 +47,7 @@ void RungFilter::follow_tables() {
   other_pmt_pids_.clear();
   replaced_.clear();
   if (tables_.programs().size() > 1)
-    replaced_[kPatPid] = pat_of(first, tables_.transport_stream_id().value_or(1));
+    replaced_[kPatPid] = pat_section(tables_.transport_stream_id().value_or(1), 0, {&first, 1});
   for (const ProgramMap& program : tables_.programs()) {
     const ElementaryStream* video = program.first(ElementaryStream::Kind::kVideo);
     if (video != nullptr && rung_of(video->pid) == kWholeStream) videos_.push_back(*video);

@@ -22,6 +22,7 @@ constexpr Duration kRefill = 200ms;  // For what waits behind the pipe, on a bus
 constexpr Duration kPause = 200ms;
 constexpr Duration kWaking = 400ms;  // For the writer to find what has come in a pause.
 constexpr Duration kLongestHalt = 10s;
+constexpr Duration kLongestWaitForKeyframe = 2s;
 
 constexpr std::string_view kNotTs = "the input is not MPEG-TS (with ffmpeg, use -f mpegts)";
 constexpr std::string_view kNoKeyframe =
@@ -173,6 +174,22 @@ std::optional<std::string> Ingest::poll_warning() {
   return warning;
 }
 
+std::optional<Holdup> Ingest::flaw(Instant now) const {
+  if (cutter_.saw_keyframe() || now - last_read_ > kLongestWaitForKeyframe ||
+      (!only_sound_ && now - flows_since_ < kLongestWaitForKeyframe))
+    return std::nullopt;
+  if (only_sound_ || !cutter_.saw_video()) {
+    return Holdup{"No picture",
+                  "The input has no video, so nothing is published. Give the encoder a video source, and "
+                  "set it to H.264 (FFmpeg: -map 0:v -c:v libx264).",
+                  true};
+  }
+  return Holdup{"No keyframe",
+                "Video comes in, but it has had no keyframe, so nothing is published. Set the keyframe "
+                "interval to 1 s (OBS: Settings, Output, Output Mode: Advanced; FFmpeg: -g).",
+                true};
+}
+
 Instant Ingest::next_wakeup() const {
   if (!reading()) return kNever;
   return std::min(cutter_.next_wakeup(), dater_.next_look());
@@ -191,6 +208,7 @@ Result<> Ingest::read(Instant now) {
   if (count == 0) return end(now);
 
   empty_ = false;
+  if (now - std::exchange(last_read_, now) > kLongestWaitForKeyframe) flows_since_ = now;
   last_progress_ = now;
   if (read_since_end_) *read_since_end_ += count;
   if (count == std::ssize(buffer_)) last_full_read_ = now;

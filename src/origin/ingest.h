@@ -9,6 +9,7 @@
 #include "media/cutter.h"
 #include "media/input_dater.h"
 #include "media/ts_framer.h"
+#include "origin/status/holdup.h"
 #include "platform/os/system.h"
 
 namespace mixcast {
@@ -41,6 +42,8 @@ class Ingest {
   [[nodiscard]] std::optional<Cut> poll_cut();
   // What the organizer should know of the input.
   [[nodiscard]] std::optional<std::string> poll_warning();
+  // Why input that comes has yielded nothing to publish.
+  [[nodiscard]] std::optional<Holdup> flaw(Instant now) const;
 
   [[nodiscard]] bool has_cut() const { return !cuts_.empty(); }
   [[nodiscard]] bool ended() const { return ended_; }
@@ -94,6 +97,8 @@ class Ingest {
   bool gave_up_ = false;
   bool ended_ = false;
   bool empty_ = true;
+  Instant flows_since_;
+  Instant last_read_ = kLongAgo;
   bool only_sound_ = false;
   std::deque<std::string> warnings_;
   Duration longest_stall_{};  // Not yet warned of.

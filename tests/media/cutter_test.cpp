@@ -58,6 +58,30 @@ TEST_F(Cutting, EachFrameIsASegmentOneMillisecondAfterItCame) {
   EXPECT_THAT(waits, ElementsAre(1ms, 1ms, 1ms));
 }
 
+TEST(TsFramer, PacketsOf192Or204BytesAreUnwrappedHoweverTheyAreRead) {
+  const Bytes plain = join({keyframe(20), frame(20)});
+  // The timestamp's bytes look like a sync byte.
+  for (const auto& [before, after] :
+       {std::pair{Bytes{0x47, 0x47, 2, 1}, Bytes{}}, {Bytes{}, Bytes(16, 0x48)}}) {
+    Bytes wrapped;
+    for (const TsPacket packet : ts_packets(plain))
+      wrapped = join({wrapped, before, {packet.bytes().begin(), packet.bytes().end()}, after});
+    for (const auto medium : {TsFramer::Medium::kPipe, TsFramer::Medium::kNetwork}) {
+      for (const std::size_t step : {7, 190, 1316, 100'000}) {
+        TsFramer framer{medium};
+        Bytes framed;
+        for (std::size_t at = 0; at < wrapped.size(); at += step) {
+          framer.feed({}, ByteView{wrapped}.subspan(at, std::min(step, wrapped.size() - at)));
+          while (const auto each = framer.poll_packet())
+            std::ranges::copy(each->packet.bytes(), std::back_inserter(framed));
+        }
+        EXPECT_TRUE(framed == plain) << before.size() << ' ' << step;
+        EXPECT_EQ(framer.junk_bytes(), 0);
+      }
+    }
+  }
+}
+
 TEST_F(Cutting, StartsAtAKeyframeFromTheMiddleOfAPacket) {
   write(ByteView{join({frame(9), sound(), tables(), frame(5), sound()})}.subspan(77));
   write(keyframe(5));

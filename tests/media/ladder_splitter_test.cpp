@@ -105,8 +105,37 @@ TEST(LadderSplitter, OneProgramPassesWhole) {
 
 TEST(LadderSplitter, KeyframesOutOfLineAreNamedWithTheSettingThatMendsThem) {
   const Splitting run{encode_ladder("-bf 0 -g:v:0 50 -g:v:1 20 -g:v:2 23")};
-  EXPECT_EQ(run.switch_points(), 1);
+  EXPECT_EQ(run.switch_points(), 3);  // The first, and those after the refusal.
   EXPECT_THAT(run.warnings, HasSubstr("-force_key_frames"));
+  EXPECT_THAT(run.splitter.refusal().value_or(""), HasSubstr("r1 and r2"));
+}
+
+TEST(LadderSplitter, ARungOutOfLineIsRefusedAndTheOthersLoseNothing) {
+  const Bytes stream = encode_ladder("-bf 0 -g:v:0 30 -g:v:1 23 -g:v:2 15");
+  const Splitting run{stream};
+  EXPECT_EQ(run.switch_points(), 6);
+  EXPECT_THAT(run.warnings, HasSubstr("keyframes of r1 do not"));
+  EXPECT_EQ(frame_hashes(run.watch({1}), "-map 0:v"), frame_hashes(stream, "-map 0:v:0"));
+  EXPECT_EQ(frame_hashes(run.watch({3}), "-map 0:v"), frame_hashes(stream, "-map 0:v:2"));
+  EXPECT_NEAR(frame_hashes(run.watch({2}), "-map 0:v").size(), 45, 1);
+}
+
+TEST(LadderSplitter, SceneCutsInTheTopRungRefuseNothing) {
+  const Splitting run{encode_ladder("-bf 0 -g:v:0 20 -g:v:1 50 -g:v:2 10")};
+  EXPECT_EQ(run.switch_points(), 3);
+  EXPECT_EQ(run.warnings, "");
+}
+
+TEST(RungReferee, ARungThatHasBeenMendedIsAdmittedAgain) {
+  RungReferee referee;
+  std::string history;
+  for (int second = 0; second < 10; ++second) {
+    referee.note_picture(1, second * kTsTicksPerSecond, true);
+    referee.note_picture(2, second * kTsTicksPerSecond + (second < 5 ? 3000 : 0), true);
+    if (referee.refuses(2) || second >= 5) referee.note_switch_point();
+    history += referee.refuses(2) ? '-' : '+';
+  }
+  EXPECT_EQ(history, "++------++");
 }
 
 TEST(LadderSplitter, ProgramsOfTwoCodecsAreNoLadder) {

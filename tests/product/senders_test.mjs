@@ -132,12 +132,12 @@ test("RTP headers are taken off, also those with a sync byte", () =>
   }));
 
 for (const size of [192, 204]) {
-  test(`packets of ${size} bytes are named`, () =>
+  test(`packets of ${size} bytes are unwrapped`, () =>
     Show.of(async (show) => {
       const ingest = show.run(INGEST, ["udp", `${show.origin}:${PORT}`]);
       await ingest.says(/ready/);
       createSocket("udp4").unref().send(packets(7).map((packet) => packet.padStart(size)), PORT, show.origin);
-      await ingest.says(new RegExp(`which have ${size} bytes`));
+      await until("all has come out", () => ingest.out === packets(7).join(""));
     }));
 }
 
@@ -150,7 +150,7 @@ test("a multicast group is joined", { skip }, () =>
     await until("a packet has come", () => ingest.out.startsWith("G"), 20);
   }));
 
-test("a file's audio tracks are all sent, and what is left out is named", () =>
+test("a file's audio tracks are all sent, and what is converted is named", () =>
   Show.of(async (show) => {
     const tracks = "-map 0 -map 1 -map 1 -map 1 -c:a aac -c:a:1 flac -metadata:s:a:0 language=eng -metadata:s:a:2 language=kor";
     const clip = show.ffmpeg(`-f lavfi -i testsrc2=s=128x72 -f lavfi -i sine -t 1 -c:v libx264 ${tracks} clip.mkv`);
@@ -159,6 +159,6 @@ test("a file's audio tracks are all sent, and what is left out is named", () =>
     const ingest = show.run("sh", ["-c", script, INGEST]);
     assert.equal(await ingest.exited, 0, ingest.err);
     const sent = JSON.parse(ingest.out).streams.map((each) => each.tags?.language ?? each.codec_name);
-    assert.deepEqual(sent, ["h264", "eng", "kor"]);
-    assert.match(ingest.err, /left out the file's track\(s\) 2 \(audio, flac\)/);
+    assert.deepEqual(sent, ["h264", "eng", "aac", "kor"]);
+    assert.match(ingest.err, /converting the file's track\(s\) 2 \(audio, flac\)/);
   }));

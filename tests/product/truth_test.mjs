@@ -67,8 +67,8 @@ test("sound that goes on without a picture is not healthy", () =>
 test("sound that MPEG-TS has no name for is named", () =>
   Show.of(async (show) => {
     const sources = "-f lavfi -i testsrc2=size=160x90:rate=30 -f lavfi -i sine=r=8000";
-    await show.ffmpeg(`${sources} -t 45 -g 30 -c:v libx264 -preset ultrafast -c:a pcm_s16le clip.mkv`).exited;
-    await show.broadcast("--input", "clip.mkv");
+    const origin = await show.broadcast("--input", "-");
+    show.ffmpeg(`-re ${sources} -g 30 -c:v libx264 -preset ultrafast -c:a pcm_s16le -f mpegts -`, { stdio: ["ignore", origin.child.stdin, "pipe"] });
     await roomShows(show, "impaired", /sound is of an unknown kind/);
   }));
 

@@ -36,7 +36,14 @@ std::string too_fast(Rate stream, Rate bearable, std::string_view why, std::stri
 
 Finding about_holdup(const Conditions& now) {
   if (!now.holdup) return std::nullopt;
-  return Advice{kHoldup, kFault, now.holdup->headline, now.holdup->text};
+  return Advice{now.holdup->needs_the_encoder ? kNoVideo : kHoldup, kFault, now.holdup->headline,
+                now.holdup->text};
+}
+
+Finding about_ladder(const Conditions& now) {
+  if (!now.ladder_refusal) return std::nullopt;
+  return Advice{kLadder, kWarning, "Ladder refused",
+                fmt::format("Not all qualities are offered: {}.", *now.ladder_refusal)};
 }
 
 Finding about_bitrate(const Conditions& now) {
@@ -253,8 +260,8 @@ std::vector<Advice> advise(const Conditions& conditions) {
   }
   std::vector<Advice> advice;
   for (const auto about :
-       {about_holdup, about_door, about_codecs, about_audio, about_bitrate, about_keyframes, about_buffer,
-        about_relays, about_trackers, about_standby, about_disk, about_audience}) {
+       {about_holdup, about_door, about_codecs, about_audio, about_ladder, about_bitrate, about_keyframes,
+        about_buffer, about_relays, about_trackers, about_standby, about_disk, about_audience}) {
     // The show is the acting origin's to judge.
     if (conditions.stands_by() && about != about_standby && about != about_disk) continue;
     if (Finding finding = about(conditions)) advice.push_back(std::move(*finding));

@@ -48,6 +48,7 @@ struct Conditions {
   std::optional<Duration> disk_lasts;      // Nothing if it will not fill.
   std::optional<standby::Status> standby;  // Nothing if this is the only origin.
   std::optional<Holdup> holdup;
+  std::optional<std::string> ladder_refusal;
 
   [[nodiscard]] bool stands_by() const { return standby && !standby->acting; }
   // With headers, repairs and slack.
@@ -67,6 +68,8 @@ struct Conditions {
 struct Advice {
   enum class Topic {
     kHoldup,
+    kNoVideo,
+    kLadder,
     kBitrate,
     kKeyframes,
     kBuffer,

@@ -58,7 +58,7 @@ class Director {
     };
     origin.on_warning = [&](const std::string& warning) { room_.notice(warning); };
     origin.on_news = origin.on_warning;
-    origin.end_requested = [&] { return room_.end_requested(); };
+    origin.end_requested = [&] { return end_is_due(); };
     origin.input_is_paused = [&] { return intake_.is_paused(); };
     origin.end_input = [&] { intake_.end(); };
     origin.on_ended = [&] { ended_ = true; };
@@ -92,6 +92,14 @@ class Director {
   [[nodiscard]] bool wants_next() const { return room_.next_requested() && !stop_requested(); }
 
  private:
+  // What had come before End, and waits for its transcoded rungs, belongs to the event.
+  bool end_is_due() {
+    if (!room_.end_requested()) return false;
+    const Instant now = host_now();
+    end_due_ = std::min(end_due_, options_.plan.renditions.empty() ? now : now + kLongestTranscoding);
+    return now >= end_due_ || stop_requested();
+  }
+
   void tell_latecomers() {
     if (stop_requested()) return;
     intake_.end();
@@ -188,6 +196,7 @@ class Director {
   Judge judge_;
   std::int64_t relays_ = 0;
   std::int64_t disk_free_mb_ = 0;
+  Instant end_due_ = kNever;
   bool ended_ = false;
   bool tunnels_full_ = false;
   bool told_of_tunnels_ = false;
@@ -239,7 +248,7 @@ Result<bool> set_up_and_run(BroadcastOptions options, const Report& report) {
                                                      : std::optional{kbps(options.config.event.net_cap)}});
   if (!room) return fail("--control: {}", room.error());
   handouts.push_back({"Control room", room->url(), identity->control_token});
-  return Intake::start(options.sources, identity->stream_key, identity->stream_id)
+  return Intake::start(options.sources, options.plan, identity->stream_key, identity->stream_id)
       .and_then([&](Intake intake) {
         Director director{options, *identity, std::move(intake), std::move(*page), std::move(*room), report};
         return director.run(handouts).map([&] { return director.wants_next(); });

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "media/input_plan.h"
 #include "origin/control/source.h"
 #include "origin/control/watch_page.h"
 #include "origin/run_origin.h"
@@ -14,6 +15,7 @@ struct BroadcastOptions {
   std::vector<std::string> tracker_names;  // Besides our own. look_up_names() puts them into `config`.
   bool port_mapping = true;
   std::vector<Source> sources;
+  InputPlan plan;
   std::string public_name;  // HOST or HOST:PORT, as viewers reach this machine. Empty is a guess.
   std::string stream_key;   // Empty is one that follows from the event's key.
   Address control;

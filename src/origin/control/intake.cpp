@@ -13,23 +13,25 @@ constexpr int kStartLimitMs = 20'000;
 // Whoever hammers an ingest port must not flood the log.
 constexpr std::size_t kMaxNewsPerSecond = 8;
 
-std::vector<std::string> ingest_words(const std::vector<Source>& sources) {
+std::vector<std::string> ingest_words(const std::vector<Source>& sources, const InputPlan& plan) {
   std::error_code ignored;
   std::vector<std::string> words{
       std::filesystem::read_symlink("/proc/self/exe", ignored).replace_filename("mixcast-ingest")};
+  std::ranges::copy(plan.to_words(), std::back_inserter(words));
   for (const Source& source : sources) {
     words.push_back(source.kind);
-    if (source.kind != "test") words.push_back(source.listens() ? source.address.to_string() : source.path);
+    if (source.listens()) words.push_back(source.address.to_string());
+    if (source.kind == "file") words.push_back(source.path);
   }
   return words;
 }
 
 }  // namespace
 
-Result<Intake> Intake::start(const std::vector<Source>& sources, const std::string& stream_key,
-                             const std::string& stream_id) {
+Result<Intake> Intake::start(const std::vector<Source>& sources, const InputPlan& plan,
+                             const std::string& stream_key, const std::string& stream_id) {
   Intake intake;
-  if (sources.front().kind == "stdin") {
+  if (sources.front().kind == "stdin" && plan.to_words().empty()) {
     intake.video_.reading = Fd{dup(STDIN_FILENO)};
     return intake;
   }
@@ -39,7 +41,7 @@ Result<Intake> Intake::start(const std::vector<Source>& sources, const std::stri
   intake.news_ = Pipe::open();
   // What does not fit is lost: news must never hold up the video.
   for (const Fd* end : {&intake.news_.reading, &intake.news_.writing}) fcntl(end->get(), F_SETFL, O_NONBLOCK);
-  intake.command_ = {.words = ingest_words(sources),
+  intake.command_ = {.words = ingest_words(sources, plan),
                      .secrets = {"MIXCAST_STREAM_KEY=" + stream_key, "MIXCAST_STREAM_ID=" + stream_id},
                      .output = intake.video_.writing.get(),
                      .errors = intake.news_.writing.get()};

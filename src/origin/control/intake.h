@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "media/input_plan.h"
 #include "origin/control/source.h"
 #include "platform/os/child.h"
 #include "platform/os/pipe.h"
@@ -15,8 +16,8 @@ namespace mixcast {
 class Intake {
  public:
   // Returns once the sources' ports are open.
-  static Result<Intake> start(const std::vector<Source>& sources, const std::string& stream_key,
-                              const std::string& stream_id);
+  static Result<Intake> start(const std::vector<Source>& sources, const InputPlan& plan,
+                              const std::string& stream_key, const std::string& stream_id);
 
   [[nodiscard]] int fd() const { return video_.reading.get(); }
   [[nodiscard]] Instant opened() const { return opened_; }

@@ -2,16 +2,16 @@
 
 #include <string>
 
-#include "base/result.h"
+#include "origin/ingest/stage.h"
 
-// The runs of FFmpeg that write MPEG-TS to our stdout, each frame as soon as it is there. They return at the
-// end.
+// The inputs that need no network. They return at the end.
 namespace mixcast::ingest {
 
-Result<> play_file(const std::string& path);
+Result<> play_file(const std::string& path, Stage& stage);
+Result<> play_stdin(Stage& stage);
 
 // H.264 and AAC with a clock for people, and one for programs: the top 16 rows hold the low 24 bits of
 // Unix time in milliseconds, as 24 boxes of equal width, white for 1, the lowest bit on the left.
-Result<> play_test_pattern();
+Result<> play_test_pattern(Stage& stage);
 
 }  // namespace mixcast::ingest

@@ -11,9 +11,9 @@
 namespace mixcast::ingest {
 namespace {
 
-using Words = std::span<const std::string>;
-
-constexpr std::string_view kUsage = "usage: mixcast-ingest test | file PATH | {rtmp|srt|udp} IP:PORT ...";
+constexpr std::string_view kUsage =
+    "usage: mixcast-ingest [program N]... [transcode HEIGHT:KBPS]... {test | stdin | file PATH | "
+    "{rtmp|srt|udp} IP:PORT ...}";
 
 Result<Listener> listen(const std::string& protocol, const Address& address, Stage& stage) {
   if (protocol == "udp") return listen_udp(address, stage);
@@ -25,25 +25,28 @@ Result<Listener> listen(const std::string& protocol, const Address& address, Sta
   return fail("{}", kUsage);
 }
 
-Result<> serve_encoders(Words words) {
-  static Stage stage;
+Result<> serve_encoders(std::span<const std::string> words, Stage& stage) {
   std::vector<Listener> listeners;
   for (; !words.empty(); words = words.subspan(2)) {
     auto listener = Address::parse(words[1]).and_then([&](auto at) { return listen(words[0], at, stage); });
     if (!listener) return tl::unexpected{listener.error()};
     listeners.push_back(*listener);
   }
-  announce_writer(STDOUT_FILENO);
   tell("ready: waiting for an encoder");
   const std::vector<std::jthread> threads{listeners.begin(), listeners.end()};
   return {};
 }
 
-Result<> run(Words words) {
-  if (words.size() == 1 && words[0] == "test") return play_test_pattern();
-  if (words.size() == 2 && words[0] == "file") return play_file(words[1]);
+Result<> run(std::vector<std::string> words) {
+  const auto plan = InputPlan::take_from(words);
+  if (!plan) return fail("{}", plan.error());
+  static Stage stage{*plan};
+  announce_writer(STDOUT_FILENO);
+  if (words.size() == 1 && words[0] == "test") return play_test_pattern(stage);
+  if (words.size() == 1 && words[0] == "stdin") return play_stdin(stage);
+  if (words.size() == 2 && words[0] == "file") return play_file(words[1], stage);
   if (words.empty() || words.size() % 2 != 0) return fail("{}", kUsage);
-  return serve_encoders(words);
+  return serve_encoders(words, stage);
 }
 
 }  // namespace

@@ -1,6 +1,6 @@
 #include "origin/ingest/parameter_set_repeater.h"
 
-#include "origin/ingest/ts_muxer.h"
+#include "media/pes_writer.h"
 
 namespace mixcast::ingest {
 namespace {

@@ -1,6 +1,6 @@
 #include "origin/ingest/stage.h"
 
-#include "media/ts_packet.h"
+#include "origin/ingest/transcoder.h"
 #include "platform/os/backlog.h"
 #include "platform/os/pipe.h"
 
@@ -9,36 +9,6 @@ namespace {
 
 constexpr std::string_view kTaken = "another encoder is already publishing";
 constexpr Duration kTimeToWake = 200ms;
-
-bool begins_with_packet(ByteView bytes) {
-  return bytes[0] == kTsSyncByte && (bytes.size() == kTsPacketBytes || bytes[kTsPacketBytes] == kTsSyncByte);
-}
-
-// Leaves in `bytes` what may yet become a packet.
-Bytes take_whole_packets(Bytes& bytes) {
-  Bytes packets;
-  ByteView rest = bytes;
-  while (rest.size() >= kTsPacketBytes) {
-    const bool whole = begins_with_packet(rest);
-    if (whole) packets.insert(packets.end(), rest.begin(), rest.begin() + kTsPacketBytes);
-    rest = rest.subspan(whole ? kTsPacketBytes : 1);
-  }
-  bytes = Bytes{rest.begin(), rest.end()};
-  return packets;
-}
-
-// M2TS puts a timestamp before each packet, and DVB puts parity after it.
-std::optional<std::size_t> other_packet_size(ByteView bytes) {
-  constexpr std::size_t kProof = 5;
-  for (const std::size_t size : {192, 204}) {
-    for (std::size_t first = 0; first < size && bytes.size() >= kProof * size; ++first) {
-      std::size_t count = 0;
-      while (count < kProof && bytes[first + count * size] == kTsSyncByte) ++count;
-      if (count == kProof && bytes[first + kTsPacketBytes] != kTsSyncByte) return size;
-    }
-  }
-  return std::nullopt;
-}
 
 }  // namespace
 
@@ -49,12 +19,16 @@ void tell_refusal(std::string_view who, std::string_view why) {
 }
 
 Stage::Turn::Turn(Stage& stage, std::string who, std::function<void()> hang_up)
-    : stage_(stage), who_(std::move(who)), hang_up_(std::move(hang_up)), heard_(host_now()) {
+    : stage_(stage),
+      who_(std::move(who)),
+      hang_up_(std::move(hang_up)),
+      heard_(host_now()),
+      stream_{.chooser = ProgramChooser{stage.plan_.programs}} {
   tell(fmt::format("{} is publishing", who_));
 }
 
 Stage::Turn::~Turn() {
-  junk_bytes_ += take_stream().partial.size();
+  junk_bytes_ += take_stream().framer.held_bytes();
   expect_more(false);
   announce_clear_line(STDOUT_FILENO, std::nullopt);
   tell_of_junk();
@@ -66,44 +40,56 @@ Stage::Turn::~Turn() {
 
 void Stage::Turn::write(ByteView bytes) {
   heard_ = kNever;
-  stream_.partial.insert(stream_.partial.end(), bytes.begin(), bytes.end());
-  const std::size_t before = stream_.partial.size();
-  const Bytes whole = take_whole_packets(stream_.partial);
-  if (const std::size_t junk = before - whole.size() - stream_.partial.size()) {
-    junk_bytes_ += junk;
-    tell_of_packet_size(bytes);
-  }
+  Bytes whole;
+  const std::uint64_t junk_before = stream_.framer.junk_bytes();
+  stream_.framer.feed({}, bytes);
+  while (const auto framed = stream_.framer.poll_packet())
+    whole.insert(whole.end(), framed->packet.bytes().begin(), framed->packet.bytes().end());
+  junk_bytes_ += stream_.framer.junk_bytes() - junk_before;
   const bool had_added = stream_.repeater.has_added();
-  const Bytes packets = stream_.aligner.pass(stream_.repeater.pass(whole));
+  const Bytes packets = stream_.aligner.pass(stream_.repeater.pass(stream_.chooser.pass(std::move(whole))));
+  if (const auto complaint = stream_.chooser.poll_complaint()) tell(*complaint);
   if (stream_.repeater.has_added() && !had_added)
     tell(fmt::format("the keyframes of {} lack their parameter sets (SPS and PPS), so mixcast adds them",
                      who_));
   if (unread_bytes(STDOUT_FILENO) + packets.size() >= kBacklogBytes) expect_more(true);
-  write_all(STDOUT_FILENO, packets);
+  pass_on(packets);
   heard_ = host_now();
   if (heard_.load() >= next_junk_report_) tell_of_junk();
 }
 
+void Stage::Turn::pass_on(ByteView packets) {
+  if (packets.empty()) return;
+  if (stage_.plan_.renditions.empty()) return void(write_all(STDOUT_FILENO, packets));
+  if (!transcoder_) {
+    transcoder_ = std::make_unique<Transcoder>(stage_.plan_.renditions, [this](ByteView ladder,
+                                                                               bool more_wait) {
+      announce(transcoder_waits_, more_wait || unread_bytes(STDOUT_FILENO) + ladder.size() >= kBacklogBytes);
+      write_all(STDOUT_FILENO, ladder);
+      announce(transcoder_waits_, more_wait);
+    });
+  }
+  transcoder_->write(packets);
+}
+
 Stage::Stream Stage::Turn::take_stream() {
-  write_all(STDOUT_FILENO, stream_.aligner.pass(stream_.repeater.flush()));
-  write_all(STDOUT_FILENO, stream_.aligner.flush());
+  pass_on(stream_.aligner.pass(stream_.repeater.flush()));
+  pass_on(stream_.aligner.flush());
+  transcoder_.reset();
   return std::exchange(stream_, {});
 }
 
-void Stage::Turn::expect_more(bool waits) {
-  if (expects_more_.exchange(waits) != waits) announce_backlog(STDOUT_FILENO, waits);
+void Stage::Turn::expect_more(bool waits) { announce(input_waits_, waits); }
+
+void Stage::Turn::announce(bool& part_waits, bool waits) {
+  const std::lock_guard lock{backlog_mutex_};
+  if (std::exchange(part_waits, waits) != waits)
+    announce_backlog(STDOUT_FILENO, input_waits_ || transcoder_waits_);
 }
 
 void Stage::Turn::note_line(bool seems_empty) {
   const bool clear = line_.note(host_now(), seems_empty);
   if (std::exchange(line_clear_, clear) != clear) announce_clear_line(STDOUT_FILENO, clear);
-}
-
-void Stage::Turn::tell_of_packet_size(ByteView bytes) {
-  const auto size = other_packet_size(bytes);
-  if (!size || std::exchange(told_of_packet_size_, true)) return;
-  tell(fmt::format("left out the packets of {}, which have {} bytes: set the encoder's TS packet size to 188",
-                   who_, *size));
 }
 
 void Stage::Turn::tell_of_junk() {

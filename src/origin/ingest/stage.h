@@ -10,11 +10,16 @@
 
 #include "base/bytes.h"
 #include "base/units.h"
+#include "media/input_plan.h"
+#include "media/ts_framer.h"
 #include "origin/ingest/keyframe_aligner.h"
 #include "origin/ingest/line_watch.h"
 #include "origin/ingest/parameter_set_repeater.h"
+#include "origin/ingest/program_chooser.h"
 
 namespace mixcast::ingest {
+
+class Transcoder;
 
 // An encoder may be silent for seconds while its lookahead fills or its line stalls, so it is kept for long.
 // But one that reconnects must not be locked out by its own dead connection, so it is soon made to yield.
@@ -31,7 +36,8 @@ void tell_refusal(std::string_view who, std::string_view why);
 class Stage {
  public:
   struct Stream {
-    Bytes partial;  // What may yet become a packet.
+    TsFramer framer{TsFramer::Medium::kNetwork};
+    ProgramChooser chooser{std::vector<int>{}};
     ParameterSetRepeater repeater;
     KeyframeAligner aligner;
   };
@@ -54,7 +60,7 @@ class Stage {
     // For a sender that goes on with the same stream in its next turn.
     [[nodiscard]] Stream take_stream();
     void resume(Stream stream) { stream_ = std::move(stream); }
-    [[nodiscard]] bool is_in_mid_packet() const { return !stream_.partial.empty(); }
+    [[nodiscard]] bool is_in_mid_packet() const { return stream_.framer.held_bytes() > 0; }
     [[nodiscard]] bool silent() const { return silence() >= kYieldAfterSilence; }
 
    private:
@@ -62,20 +68,25 @@ class Stage {
     // Time that we spend waiting for the origin to read is not the encoder's.
     [[nodiscard]] Duration silence() const;
     void tell_of_junk();
-    void tell_of_packet_size(ByteView bytes);
+    void pass_on(ByteView packets);
+    void announce(bool& part_waits, bool waits);
 
     Stage& stage_;
     std::string who_;
     std::function<void()> hang_up_;
     std::atomic<Instant> heard_;  // kNever during a write.
-    std::atomic<bool> expects_more_ = false;
+    std::mutex backlog_mutex_;    // For the next two.
+    bool input_waits_ = false;
+    bool transcoder_waits_ = false;
     LineWatch line_;
     std::optional<bool> line_clear_;
     Stream stream_;
     std::size_t junk_bytes_ = 0;  // Not yet told of.
-    bool told_of_packet_size_ = false;
+    std::unique_ptr<Transcoder> transcoder_;
     Instant next_junk_report_ = kLongAgo;
   };
+
+  explicit Stage(InputPlan plan = {}) : plan_(std::move(plan)) {}
 
   // Null, and a refusal is told, while another publisher is on. Another thread may call `hang_up`, which
   // must make the turn end soon.
@@ -87,6 +98,7 @@ class Stage {
   [[nodiscard]] bool turns_away(const std::string& who);
 
  private:
+  const InputPlan plan_;
   std::mutex mutex_;
   std::condition_variable freed_;
   Turn* turn_ = nullptr;

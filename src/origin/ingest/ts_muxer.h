@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "base/bytes.h"
+#include "media/pes_writer.h"
 
 namespace mixcast::ingest {
 
@@ -36,9 +36,8 @@ class TsMuxer {
   using Tracks = std::map<std::uint8_t, Codec>;
 
   void add_tables();
-  void add_section(int pid, Bytes section);
-  // `adaptation` is the first packet's flags and what they announce.
-  void add_unit(int pid, ByteView unit, const Bytes& adaptation = {});
+  void add_section(int pid, ByteView section);
+  void add_pes(int pid, const PesPacket& pes) { append_pes(out_, pid, counters_[pid], pes); }
 
   Tracks video_;
   Tracks audio_;
@@ -49,9 +48,5 @@ class TsMuxer {
   bool tables_due_ = true;
   Bytes out_;
 };
-
-// Appends one TS packet with as much of `payload` as fits, and returns the rest.
-ByteView append_ts_packet(Bytes& out, int pid, int counter, bool starts_unit, ByteView adaptation,
-                          ByteView payload);
 
 }  // namespace mixcast::ingest

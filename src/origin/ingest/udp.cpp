@@ -10,11 +10,16 @@ namespace {
 
 // Many encoders put an RTP header before the packets (RFC 2250). Its bytes can pass for a packet's start.
 ByteView without_rtp_header(ByteView datagram) {
-  const std::size_t header = datagram.size() % kTsPacketBytes;
-  const bool is_rtp = header >= RTP_HEADER_SIZE && header < datagram.size() &&
-                      rtp_check_hdr(datagram.data()) && rtp_get_type(datagram.data()) == RTP_TYPE_TS &&
-                      datagram[header] == kTsSyncByte;
-  return datagram.subspan(is_rtp ? header : 0);
+  if (datagram.size() < RTP_HEADER_SIZE || !rtp_check_hdr(datagram.data()) ||
+      rtp_get_type(datagram.data()) != RTP_TYPE_TS)
+    return datagram;
+  for (const std::size_t stride : kTsStrides) {
+    const std::size_t header = datagram.size() % stride;
+    const std::size_t sync = header + (stride == kM2tsStride ? kM2tsStride - kTsPacketBytes : 0);
+    if (header >= RTP_HEADER_SIZE && sync < datagram.size() && datagram[sync] == kTsSyncByte)
+      return datagram.subspan(header);
+  }
+  return datagram;
 }
 
 // UDP has no connections: the publisher is whoever sent first, until it falls silent.

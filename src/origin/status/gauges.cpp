@@ -177,7 +177,7 @@ std::optional<Holdup> OriginGauge::holdup(Instant now) const {
                   "log says why."};
   if (!input_.lacks_pictures(now)) return std::nullopt;
   return Holdup{"No picture",
-                "The input goes on, but its picture has stopped. Check the encoder's video source."};
+                "The input goes on, but its picture has stopped. Check the encoder's video source.", true};
 }
 
 std::optional<std::string> OriginGauge::ailment(Instant now, const OriginStats& stats) const {

@@ -8,6 +8,7 @@ namespace mixcast {
 struct Holdup {
   std::string headline;
   std::string text;
+  bool needs_the_encoder = false;  // It will not pass by waiting.
 };
 
 }  // namespace mixcast

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "base/units.h"
+
+namespace mixcast {
+
+// The source waits at most so long for its transcoded rungs.
+inline constexpr Duration kLongestTranscoding = 1s;
+
+// A rung that a transcoder makes.
+struct Rendition {
+  int height = 0;
+  int kbps = 0;  // Of its video.
+
+  // From HEIGHT:KBPS.
+  static Result<Rendition> parse(const std::string& text);
+};
+
+// What the organizer wants made of the input before the origin gets it.
+struct InputPlan {
+  std::vector<int> programs;          // Those to keep, in order. Empty is all.
+  std::vector<Rendition> renditions;  // Highest first.
+
+  // For mixcast-ingest's command line, and back.
+  [[nodiscard]] std::vector<std::string> to_words() const;
+  // Removes its words from the front of `words`.
+  static Result<InputPlan> take_from(std::vector<std::string>& words);
+};
+
+}  // namespace mixcast

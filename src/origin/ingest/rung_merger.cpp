@@ -1,0 +1,196 @@
+#include "origin/ingest/rung_merger.h"
+
+#include <bitstream/mpeg/ts.h>
+
+#include "media/input_plan.h"
+#include "media/pes_writer.h"
+#include "media/table_writer.h"
+
+namespace mixcast::ingest {
+namespace {
+
+using Kind = ElementaryStream::Kind;
+
+// The demuxer, the parser, the decoder, the encoder and our reader each keep a frame, and B-frames add two.
+constexpr int kFramesInTranscoder = 7;
+constexpr Duration kTimeToTranscode = 250ms;
+constexpr int kRecentPictures = 64;
+// Births follow the hold, so a change of it is a glitch.
+constexpr Duration kLeastChange = 100ms;
+constexpr int kFirstRungPid = 0x1e00;
+constexpr std::size_t kMostWaitingPictures = 4096;
+
+void append(Bytes& out, ByteView bytes) { out.insert(out.end(), bytes.begin(), bytes.end()); }
+
+std::optional<std::int64_t> pcr_of(ByteView packet) {
+  const std::uint8_t* ts = packet.data();
+  if (!ts_has_adaptation(ts) || ts_get_adaptation(ts) < 7 || !tsaf_has_pcr(ts)) return std::nullopt;
+  return tsaf_get_pcr(ts);
+}
+
+}  // namespace
+
+RungMerger::Work RungMerger::add_source(Instant now, ByteView packets) {
+  Work work;
+  const Duration hold =
+      std::min<Duration>(kTimeToTranscode + kFramesInTranscoder * frame_time_, kLongestTranscoding);
+  if (pictures_ < kFramesInTranscoder || abs(hold - hold_) > kLeastChange) hold_ = hold;
+  for (const TsPacket packet : ts_packets(packets)) {
+    const PacketReading& reading = source_.add(packet);
+    if (reading.tables_changed) follow_tables();
+    held_.push_back({.due = now + hold_, .is_replaced = reading.is_table && layout_});
+    copy_bytes(packet.bytes(), held_.back().bytes);
+    for (const AccessUnit& picture : reading.judged) note_picture(picture, work);
+  }
+  add_work(source_.packets(), work);
+  return work;
+}
+
+void RungMerger::follow_tables() {
+  const ProgramTables& tables = source_.tables();
+  layout_.reset();
+  worked_.reset();
+  if (tables.programs().size() != 1 || tables.first(Kind::kVideo) == nullptr) return;
+  std::vector<ProgramMap> programs{tables.main()};
+  int pid = kFirstRungPid;
+  const auto free_pid = [&] {
+    while (tables.find(pid) != nullptr || pid == programs[0].pmt_pid || pid == programs[0].pcr_pid) ++pid;
+    return pid++;
+  };
+  Layout layout{.sections = {{kPatPid, {}}, {programs[0].pmt_pid, programs[0].section}}};
+  ++version_;
+  while (programs.size() <= rungs_.size()) {
+    const int video = layout.video_pids.emplace_back(free_pid());
+    ProgramMap rung{programs.back().number % 0xffff + 1, free_pid(), video, {{.pid = video, .type = 0x1b}}};
+    std::ranges::copy_if(tables.streams(), std::back_inserter(rung.streams),
+                         [](const ElementaryStream& each) { return each.kind() != Kind::kVideo; });
+    layout.sections.emplace_back(rung.pmt_pid, pmt_section(rung, version_));
+    programs.push_back(std::move(rung));
+  }
+  layout.sections[0].second = pat_section(tables.transport_stream_id().value_or(1), version_, programs);
+  layout_ = std::make_shared<const Layout>(std::move(layout));
+  // The tables that have just come were not yet known to be replaced.
+  for (Held& held : held_ | std::views::reverse) {
+    if (held.picture) break;
+    held.is_replaced = tables.is_table(TsPacket{held.bytes});
+  }
+}
+
+void RungMerger::note_picture(const AccessUnit& picture, Work& work) {
+  const PacketIndex place = picture.pes_packet() - (source_.packets() - std::ssize(held_));
+  if (!layout_ || picture.pid != source_.video_pid() || place < 0 || held_[place].picture) return;
+  held_[place].picture = {picture.pts, picture.dts, picture.keyframe};
+  held_[place].layout = layout_;
+  const Duration step{(picture.time - std::exchange(last_time_, picture.time)) * 1'000'000 /
+                      kTsTicksPerSecond};
+  if (pictures_ > 0 && step > 0s && step <= 200ms) frame_time_ += (step - frame_time_) / pictures_;
+  pictures_ = std::min(pictures_ + 1, kRecentPictures);
+  if (picture.jumps) worked_.reset();
+  if (worked_ || !picture.keyframe) return;
+
+  end_transcoded(false);
+  work = {.begins_anew = true};
+  worked_ = picture.pes_packet();
+  ProgramMap program{
+      1, source_.tables().main().pmt_pid, picture.pid, {*source_.tables().first(Kind::kVideo)}};
+  int counter = 0;
+  append(work.packets, section_packets(kPatPid, pat_section(1, 0, {&program, 1}), counter));
+  append(work.packets, section_packets(program.pmt_pid, pmt_section(program, 0), counter));
+}
+
+void RungMerger::add_work(PacketIndex end, Work& work) {
+  for (; worked_ && *worked_ < end; ++*worked_) {
+    const Held& held = held_[held_.size() - (source_.packets() - *worked_)];
+    if (TsPacket{held.bytes}.pid() == source_.video_pid()) append(work.packets, held.bytes);
+  }
+}
+
+void RungMerger::add_transcoded(ByteView packets) {
+  for (const TsPacket packet : ts_packets(packets))
+    take_transcoded(std::move(transcoded_.add(packet).finished));
+}
+
+void RungMerger::end_transcoded(bool whole) {
+  if (whole) take_transcoded(transcoded_.flush());
+  transcoded_ = {};
+  worked_.reset();
+}
+
+void RungMerger::take_transcoded(std::vector<AccessUnit> pictures) {
+  const std::vector<ElementaryStream>& tracks = transcoded_.tables().streams();
+  for (AccessUnit& picture : pictures) {
+    const std::size_t rung = std::ranges::find(tracks, picture.pid, &ElementaryStream::pid) - tracks.begin();
+    if (rung >= rungs_.size()) continue;
+    rungs_[rung].push_back(std::move(picture));
+    if (rungs_[rung].size() <= kMostWaitingPictures) continue;
+    rungs_[rung].clear();
+    missed_ = std::max(missed_.value_or(1), 1);
+  }
+}
+
+Bytes RungMerger::poll(Instant now) {
+  Bytes out;
+  for (; !held_.empty() && held_.front().due <= now; held_.pop_front()) {
+    const Held& held = held_.front();
+    if (const auto pcr = pcr_of(held.bytes)) pcr_ = pcr;
+    if (held.is_replaced)
+      tables_due_ = true;
+    else if (held.picture)
+      write_picture(held, *held.picture, out);
+    else
+      append(out, held.bytes);
+  }
+  return out;
+}
+
+Bytes RungMerger::finish() {
+  Bytes out;
+  if (layout_ && !rungs_[0].empty()) write_rungs(rungs_[0].back().pts + 1, false, *layout_, out);
+  return out;
+}
+
+// The rungs' keyframes follow the first packet of the source's, and all their earlier pictures precede its
+// tables.
+void RungMerger::write_picture(const Held& first, const Picture& picture, Bytes& out) {
+  // Half a frame, since timestamps may be rounded.
+  const std::int64_t slack = frame_time_ * kTsTicksPerSecond / 2s;
+  write_rungs(picture.keyframe ? picture.pts : picture.dts + reordering_ + slack, false, *first.layout, out);
+  if (std::exchange(tables_due_, false) || picture.keyframe) {
+    for (const auto& [pid, section] : first.layout->sections)
+      append(out, section_packets(pid, section, counters_[pid]));
+  }
+  append(out, first.bytes);
+  if (!picture.keyframe) return;
+  missed_ = rungs_have_keyframe(picture.pts) ? 0 : missed_.value_or(0) + 1;
+  reordering_ = ticks_between(picture.dts, picture.pts);
+  write_rungs(picture.pts + 1, true, *first.layout, out);
+}
+
+void RungMerger::write_rungs(std::int64_t until, bool with_keyframe, const Layout& layout, Bytes& out) {
+  for (std::size_t rung = 0; missed_ == 0 && rung < rungs_.size(); ++rung) {
+    const int pid = layout.video_pids[rung];
+    for (std::deque<AccessUnit>& waiting = rungs_[rung]; !waiting.empty(); waiting.pop_front()) {
+      const AccessUnit& picture = waiting.front();
+      if (ticks_between(picture.pts, until) <= 0 || (picture.keyframe && !with_keyframe)) break;
+      // With the source's delay for B-frames, the DTS goes on evenly through a switch.
+      const PesBuffer::Stamps stamps{picture.pts, picture.pts - reordering_};
+      append_pes(out, pid, counters_[pid],
+                 {PesPacket::kVideoStream, {stamps, picture.keyframe}, picture.bytes, pcr_});
+    }
+  }
+}
+
+// It drops what comes before that keyframe.
+bool RungMerger::rungs_have_keyframe(std::int64_t pts) {
+  bool all = true;
+  for (std::deque<AccessUnit>& waiting : rungs_) {
+    const auto found = std::ranges::find_if(
+        waiting, [&](const AccessUnit& each) { return each.keyframe && each.pts == pts; });
+    all = all && found != waiting.end();
+    if (found != waiting.end()) waiting.erase(waiting.begin(), found);
+    while (!waiting.empty() && ticks_between(waiting.front().pts, pts) > 0) waiting.pop_front();
+  }
+  return all;
+}
+
+}  // namespace mixcast::ingest

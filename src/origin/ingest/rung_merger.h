@@ -1,0 +1,90 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <utility>
+
+#include "base/units.h"
+#include "media/stream_reader.h"
+
+namespace mixcast::ingest {
+
+// Makes a ladder of a source and of the rungs that a transcoder makes of it. Each rung becomes a program that
+// shares the source's audio and data. The source's own packets pass unchanged and in order, but for its
+// tables.
+//
+// The source is held for a steady time, in which the transcoder must deliver, and it never waits longer.
+// Rungs that lack one of the source's keyframes by then pause, until they have another in time.
+class RungMerger {
+ public:
+  // What the transcoder is to get: the source's video, from a keyframe on.
+  struct Work {
+    Bytes packets;
+    bool begins_anew = false;  // It needs a new transcoder.
+  };
+
+  explicit RungMerger(std::size_t rungs) : rungs_(rungs) {}
+
+  // Both take whole TS packets. The transcoder's video tracks are the rungs, in order, and have no B-frames.
+  [[nodiscard]] Work add_source(Instant now, ByteView packets);
+  void add_transcoded(ByteView packets);
+  // The transcoder has ended, with all of its output or without. The next keyframe begins anew.
+  void end_transcoded(bool whole);
+
+  [[nodiscard]] Bytes poll(Instant now);
+  // The rungs' last pictures, which a transcoder gives up only when its input ends.
+  [[nodiscard]] Bytes finish();
+  [[nodiscard]] Instant next_wakeup() const { return held_.empty() ? kNever : held_.front().due; }
+  [[nodiscard]] std::size_t held_bytes() const { return held_.size() * kTsPacketBytes; }
+  // How many keyframes in a row have gone out without the rungs. None before the first.
+  [[nodiscard]] std::optional<int> missed_keyframes() const { return missed_; }
+  // Such a source passes byte for byte.
+  [[nodiscard]] bool has_several_programs() const { return source_.tables().programs().size() > 1; }
+
+ private:
+  struct Picture {
+    std::int64_t pts = 0;
+    std::int64_t dts = 0;
+    bool keyframe = false;
+  };
+  // The ladder's tables, and the PIDs that the rungs have in them.
+  struct Layout {
+    std::vector<std::pair<int, Bytes>> sections;
+    std::vector<int> video_pids;
+  };
+  struct Held {
+    Instant due;
+    std::array<std::uint8_t, kTsPacketBytes> bytes{};
+    bool is_replaced = false;              // It is part of a table that the layout has too.
+    std::optional<Picture> picture;        // Whose PES packet begins here.
+    std::shared_ptr<const Layout> layout;  // With a picture.
+  };
+
+  void follow_tables();
+  void note_picture(const AccessUnit& picture, Work& work);
+  void add_work(PacketIndex end, Work& work);
+  void take_transcoded(std::vector<AccessUnit> pictures);
+  void write_picture(const Held& first, const Picture& picture, Bytes& out);
+  // Their pictures that are to be shown before `until`. Only the first may be a keyframe, if so told.
+  void write_rungs(std::int64_t until, bool with_keyframe, const Layout& layout, Bytes& out);
+  [[nodiscard]] bool rungs_have_keyframe(std::int64_t pts);
+
+  StreamReader source_;
+  StreamReader transcoded_;
+  std::shared_ptr<const Layout> layout_;  // Null unless the source is one program with video.
+  int version_ = 0;
+  std::deque<Held> held_;
+  std::optional<PacketIndex> worked_;  // The next packet for the transcoder, if there is one.
+  std::int64_t last_time_ = 0;         // Of the source's latest picture.
+  Duration frame_time_ = 40ms;
+  Duration hold_{};
+  int pictures_ = 0;
+  std::vector<std::deque<AccessUnit>> rungs_;
+  std::optional<int> missed_;
+  std::int64_t reordering_ = 0;  // PTS less DTS, of the source's latest keyframe.
+  std::optional<std::int64_t> pcr_;
+  bool tables_due_ = false;
+  std::map<int, int> counters_;  // By PID.
+};
+
+}  // namespace mixcast::ingest

@@ -1,0 +1,129 @@
+#include "origin/ingest/transcoder.h"
+
+#include <sys/eventfd.h>
+
+#include "origin/ingest/stage.h"
+
+namespace mixcast::ingest {
+namespace {
+
+constexpr std::size_t kMostArrivedBytes = 4 << 20;
+constexpr std::size_t kMostHeldBytes = 32 << 20;
+constexpr std::size_t kMostUnwrittenBytes = 64 << 20;
+constexpr Duration kEncoderHasStopped = 200ms;
+constexpr Duration kTimeToCatchUp = 10s;
+constexpr Duration kLongestRest = 16s;
+
+}  // namespace
+
+Transcoder::Transcoder(std::vector<Rendition> renditions, Sink sink)
+    : renditions_(std::move(renditions)),
+      sink_(std::move(sink)),
+      wakeup_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
+      merger_(renditions_.size()) {}
+
+Transcoder::~Transcoder() {
+  const std::lock_guard lock{mutex_};
+  closed_ = true;
+  eventfd_write(wakeup_.get(), 1);
+}
+
+void Transcoder::write(ByteView packets) {
+  if (packets.empty()) return;
+  std::unique_lock lock{mutex_};
+  taken_.wait(lock, [&] { return arrived_bytes_ < kMostArrivedBytes; });
+  arrivals_.push_back({host_now(), {packets.begin(), packets.end()}});
+  arrived_bytes_ += packets.size();
+  eventfd_write(wakeup_.get(), 1);
+}
+
+void Transcoder::run() {
+  for (Instant closed_at = kNever;; sleep()) {
+    const bool open = take_arrivals();
+    const Instant now = host_now();
+    if (!open) closed_at = std::min(closed_at, now);
+    tend_process(now, open);
+    const Bytes due = merger_.poll(now);
+    sink_(due, !open || (merger_.held_bytes() > 0 && now - last_arrival_ > kEncoderHasStopped));
+    if (!open && merger_.held_bytes() == 0 && (!process_ || now - closed_at >= kLongestTranscoding)) break;
+  }
+  sink_(merger_.finish(), false);
+  process_.reset();
+}
+
+bool Transcoder::take_arrivals() {
+  if (merger_.held_bytes() > kMostHeldBytes) return true;
+  std::unique_lock lock{mutex_};
+  const std::vector<Arrival> arrivals = std::exchange(arrivals_, {});
+  const bool open = !closed_;
+  arrived_bytes_ = 0;
+  taken_.notify_all();
+  lock.unlock();
+  for (const auto& [at, packets] : arrivals) {
+    RungMerger::Work work = merger_.add_source(last_arrival_ = at, packets);
+    if (merger_.has_several_programs() && !std::exchange(told_of_programs_, true))
+      tell("refused --transcode: the input has several programs. Choose one with --program");
+    if (work.begins_anew) start_process(at);
+    if (process_) process_->write(std::move(work.packets));
+  }
+  return open;
+}
+
+void Transcoder::start_process(Instant now) {
+  process_.reset();
+  if (now < next_start_) return merger_.end_transcoded(false);
+  auto process = TranscoderProcess::start(renditions_);
+  if (!process) return give_up_process(now, process.error());
+  process_.emplace(std::move(*process));
+  last_in_time_ = now;
+  missed_before_start_ = merger_.missed_keyframes().value_or(0);
+}
+
+void Transcoder::tend_process(Instant now, bool open) {
+  if (!process_) return;
+  if (!open) process_->close();
+  merger_.add_transcoded(process_->advance());
+  if (process_->has_ended() && !open) {
+    merger_.end_transcoded(true);
+    return process_.reset();
+  }
+  if (process_->has_ended())
+    return give_up_process(now, process_->last_words().empty() ? "FFmpeg has died" : process_->last_words());
+
+  const int missed = merger_.missed_keyframes().value_or(1);
+  if (std::exchange(on_air_, missed == 0) != (missed == 0)) {
+    tell(on_air_ ? "the transcoded rungs are on air"
+                 : "left out the transcoded rungs, which come too late: give this machine more CPU, or fewer "
+                   "--transcode");
+  }
+  if (on_air_) {
+    last_in_time_ = now;
+    missed_before_start_ = 0;
+    rest_ = 0s;
+  }
+  if (process_->unwritten_bytes() > kMostUnwrittenBytes ||
+      (missed > missed_before_start_ + 2 && now - last_in_time_ > kTimeToCatchUp))
+    give_up_process(now, "it does not catch up");
+}
+
+void Transcoder::give_up_process(Instant now, const std::string& why) {
+  tell(fmt::format("lost the transcoder ({}). The source goes on, and another transcoder will be started",
+                   why));
+  process_.reset();
+  merger_.end_transcoded(false);
+  on_air_ = false;
+  next_start_ = now + rest_;
+  rest_ = std::clamp<Duration>(2 * rest_, 1s, kLongestRest);
+}
+
+void Transcoder::sleep() {
+  std::vector<pollfd> interests{{wakeup_.get(), POLLIN}};
+  if (process_) std::ranges::copy(process_->interests(), std::back_inserter(interests));
+  const Instant now = host_now();
+  const Duration wait = std::clamp<Instant>(merger_.next_wakeup(), now, now + 1s) - now;
+  poll(interests.data(), interests.size(), static_cast<int>((wait + 999us) / 1ms));
+  eventfd_t ignored = 0;
+  eventfd_read(wakeup_.get(), &ignored);
+}
+
+}  // namespace mixcast::ingest
