@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include "base/term.h"
+#include "media/chunker.h"
 #include "protocol/mesh/ladder/packer.h"
 #include "protocol/mesh/playback/playback.h"
 
@@ -92,6 +94,23 @@ TEST_F(Pieces, ARungWhoseSerialsAreFarAheadIsNoNewRun) {
   filter.note_played(picture(5000, 2));
   serial += 1000;
   EXPECT_FALSE(filter.repeats(picture(5001, 1)));
+}
+
+TEST_F(Pieces, APictureBehindAChunkMarkIsToldFromOneThatWasShown) {
+  const auto switch_point = [&](SegmentId id, Duration born, std::uint8_t content) {
+    Bytes tables(2 * 188);
+    append_chunk_mark(tables, {});
+    Bytes media{0x47, 0x41, 0, 0x10, 0, 0, 1, 0xe0, 0, 0, 0x80, 0x80, 5, 0x21, 0, 1, content, 1, content};
+    media.resize(50 * 188);
+    packer.add(now, {.id = id, .born = EventTime{born}, .keyframe = true}, {tables.size(), tables});
+    packer.add(now, {.id = id + 1, .born = EventTime{born}}, {media.size(), media, true});
+    serial = id - 1;
+    return next();
+  };
+  RepeatFilter filter;
+  filter.note_played(switch_point(5000, 10s, 1));
+  EXPECT_TRUE(filter.repeats(switch_point(kTermSpan + 6000, 11s, 1)));
+  EXPECT_FALSE(filter.repeats(switch_point(kTermSpan + 6100, 12s, 2)));
 }
 
 TEST_F(Pieces, GivingUpPiecesWhoseNumbersAreUnknownDoesNotProlongASilence) {

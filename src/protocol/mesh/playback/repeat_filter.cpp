@@ -1,7 +1,8 @@
 #include "protocol/mesh/playback/repeat_filter.h"
 
 #include "base/term.h"
-#include "media/alignment.h"
+#include "media/skew.h"
+#include "media/ts_packet.h"
 
 namespace mixcast {
 namespace {
@@ -34,6 +35,18 @@ constexpr std::int64_t since(std::int64_t from, std::int64_t to) {
 std::size_t digest_of(const Body& segment) {
   const ByteView media = segment.media();
   return std::hash<std::string_view>{}({reinterpret_cast<const char*>(media.data()), media.size()});
+}
+
+// A version in the middle of a piece may end with a chunk mark, which is no whole packet.
+std::vector<TsPacket> packets_in(const Body& segment) {
+  std::vector<TsPacket> packets;
+  Reader media{segment.media()};
+  for (const PieceIndex::Entry& version : segment.index().versions) {
+    for (ByteView rest = media.bytes(std::min(version.size, media.remaining()));
+         rest.size() >= kTsPacketBytes; rest = rest.subspan(kTsPacketBytes))
+      packets.emplace_back(rest.first(kTsPacketBytes));
+  }
+  return packets;
 }
 
 }  // namespace
@@ -78,8 +91,10 @@ bool RepeatFilter::is_repeat(const Body& segment) const {
   if (later < kOriginSkew && !goes_on) return true;
   if (shown_.empty() || later > kMostSkew + kOriginSkew) return false;
   // A segment in which no picture begins is the rest of one: of the last that we showed, or of one skipped.
+  // The exception is a switch point, whose piece may have only the tables.
   const std::vector<Picture> pictures = pictures_in(segment);
-  return pictures.empty() ? later >= kOriginSkew : was_shown(pictures.front());
+  const bool switch_point = segment.rung() != kWholeStream && segment.header().keyframe;
+  return pictures.empty() ? later >= kOriginSkew && !switch_point : was_shown(pictures.front());
 }
 
 bool RepeatFilter::begins_run(const Body& segment) const {
@@ -124,8 +139,7 @@ std::vector<RepeatFilter::Picture> RepeatFilter::pictures_in(const Body& segment
   std::vector<Picture> pictures;
   std::optional<int> pid;
   std::size_t hashed = 0;
-  for (ByteView rest = segment.media(); rest.size() >= kTsPacketBytes; rest = rest.subspan(kTsPacketBytes)) {
-    const TsPacket packet{rest.first(kTsPacketBytes)};
+  for (const TsPacket& packet : packets_in(segment)) {
     if (const auto dts = packet.dts(); dts && (*packet.pes_stream() & 0xf0) == 0xe0) {
       pictures.push_back({*dts, 0, segment.born()});
       pid = packet.pid();
