@@ -7,6 +7,8 @@ namespace {
 
 constexpr Rate kHighestBelievedUpload = Rate::kbps(100'000);
 constexpr Rate kHighestBelievedRelay = Rate::kbps(10'000'000);
+// A viewer's seats let it give little more than this, however fast its line is.
+constexpr Rate kMostUseful = Rate::kbps(20'000);
 
 }  // namespace
 
@@ -42,14 +44,17 @@ AudienceSummary Census::summary(int viewers, int relays) const {
 
 void Census::count_in_ladder(const Presence& presence, int sign) {
   const RungPresence& place = presence.ladder;
-  const Rate uplink = std::min(presence.upload_capacity, kHighestBelievedUpload);
-  const Rate lent = place.carried != kWholeStream ? uplink * kCarriedShare : Rate{};
+  const Rate uplink =
+      std::min(presence.upload_capacity, presence.relay ? kHighestBelievedUpload : kMostUseful);
+  const double share = place.carried > place.watched ? kCarriedShare : kLaneCarriedShare;
+  const Rate lent = place.carried != kWholeStream ? uplink * share : Rate{};
   RungCensus& watched = rungs_[place.watched];
   watched.viewers += sign;
   watched.lacking += sign * place.lacking;
   watched.climbing += sign * place.climbing;
   watched.measured += sign * place.measured;
   watched.upload.bits_per_second += sign * (uplink.bits_per_second - lent.bits_per_second);
+  rungs_[std::min(place.ceiling, place.watched)].limited += sign;
   rungs_[place.carried].carriers += sign;
   rungs_[place.carried].carried.bits_per_second += sign * lent.bits_per_second;
 }

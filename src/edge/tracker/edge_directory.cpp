@@ -21,7 +21,7 @@ void add_to(LadderCensus& all, const LadderCensus& more) {
   for (std::size_t i = 0; i < more.rungs.size(); ++i) {
     RungCensus& rung = all.rungs[i];
     for (const auto count : {&RungCensus::viewers, &RungCensus::carriers, &RungCensus::lacking,
-                             &RungCensus::climbing, &RungCensus::measured})
+                             &RungCensus::climbing, &RungCensus::limited, &RungCensus::measured})
       rung.*count = capped_sum(rung.*count, more.rungs[i].*count);
     for (const auto rate : {&RungCensus::upload, &RungCensus::carried})
       (rung.*rate).bits_per_second += (more.rungs[i].*rate).bits_per_second;

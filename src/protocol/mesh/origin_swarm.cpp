@@ -18,8 +18,8 @@ constexpr Duration kFairWindow = 2s;
 constexpr Duration kVisit = 2s;
 // A rung whose video has stopped for this long, while the stream goes on, is closed.
 constexpr Duration kDeadRung = 2s;
-// By then a retired origin's roots have moved.
-constexpr Duration kSwitchover = 2500ms;
+// By then a retired origin's roots have moved. Meanwhile the pieces take a stream of the uplink.
+constexpr Duration kSwitchover = 1s;
 // A driver without partners need not take the notes.
 constexpr std::size_t kMaxNotes = 64;
 

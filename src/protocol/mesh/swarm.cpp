@@ -13,6 +13,8 @@ constexpr Duration kEarlyPlan = 5ms;
 constexpr Duration kClockSlack = 500ms;
 // After an outage, every tree grows again from its root. Until it has, all places look sold out.
 constexpr Duration kRegrowth = 3s;
+// Of a birth that is worked out from a neighbor's advert.
+constexpr Duration kBirthDoubt = 200ms;
 constexpr Duration kBan = 24h;
 // Silence, unlike poison, can have an honest cause.
 constexpr Duration kShun = 2min;
@@ -108,7 +110,7 @@ void Swarm::handle_coded(Instant now, const Neighbor& from, const wire::Coded& p
   const bool ordered =
       packet.lane ? lanes_[*packet.lane].expects(now, from.id) : fetcher_.ordered(packet.header.id, from.id);
   const auto born = birth_of(now, packet.header);
-  if (!ordered || !born) return;
+  if (!ordered || !born || (only_relays_ && packet.seal.empty())) return;
 
   const auto outcome = assembler_.take(
       now, packet, {*born, from.peer, from.peer == trackers_.beacon()->origin, trackers_.event_time(*born)});
@@ -121,6 +123,7 @@ void Swarm::handle_coded(Instant now, const Neighbor& from, const wire::Coded& p
   if (outcome.first && packet.header.id >= player_.live_edge(*this)) lanes_.note_segment(segment);
   if (packet.lane) lanes_.note_packet(now, from.id, *packet.lane, segment);
   fetcher_.note_packet(now, from.id, packet, outcome);
+  if (outcome.verified) complete_seals(segment);
   exchange_.release(now, segment);
   if (outcome.verified) handle_verified(now, segment, packet);
   schedule_due_ = schedule_due_ || !packet.lane || outcome.purged || (!segment.body() && !outcome.useful);
@@ -134,6 +137,7 @@ void Swarm::handle_status(Instant now, const Neighbor& from, const wire::Status&
     store_.hear_pace(status.offer.stream_rate, status.offer.interval);
   if (live_edge_ == 0 && from.has_stream()) {
     live_edge_ = from.holdings.newest + 1;
+    edge_born_ = now - from.offer.decode_age - from.path.one_way();
     keyframe_lead_ = from.holdings.since_keyframe != UINT8_MAX ? from.holdings.since_keyframe + 1 : 0;
   }
   player_.note_holdings(now, *this, from);
@@ -177,6 +181,7 @@ void Swarm::tick(Instant now) {
   assembler_.tick(now);
   shun_liars(now);
   const Situation situation = this->situation(now);
+  only_relays_ = situation.only_relays;
   lanes_.tick(now, situation);
   if (situation.playing && neighbors_.full()) lanes_.make_room(now, fetcher_.arrears(now, situation));
   schedule(now, situation);
@@ -215,6 +220,29 @@ SegmentId Swarm::first_born_since(Instant time) const {
   return held.empty() ? live_edge_ : held.back().id + 1;
 }
 
+SegmentId Swarm::first_keyframe(Instant born) const {
+  if (live_edge_ == 0) return wire::kNoEnd;
+  if (born == kNever) return live_edge_ - keyframe_lead_;
+  for (const auto& [id, segment] : store_.from(0)) {
+    if (segment->header().keyframe && std::chrono::abs(segment->born() - born) < kBirthDoubt) return id;
+  }
+  return live_edge_ - store_.segments_in(std::max<Duration>(edge_born_ - born + kBirthDoubt, 0ms));
+}
+
+wire::LaneSet Swarm::relayed_lanes() const {
+  wire::LaneSet lanes = 0;
+  for (const Neighbor* neighbor : neighbors_.all()) lanes |= exchange_.supplier().lanes_of(*neighbor);
+  return lanes;
+}
+
+// A carrier of one lane takes only sealed rows, so whoever supplies it makes those anew that were lost on the
+// way.
+void Swarm::complete_seals(HeldSegment& segment) const {
+  for (wire::Lane lane = 0; lane < wire::kLanes && rung() != kWholeStream; ++lane) {
+    if (exchange_.supplier().wanted_sealed(lane)) segment.complete_seals(host_.channel.in(rung()), lane);
+  }
+}
+
 void Swarm::forget_segments(Instant now) {
   store_.forget_holdings();
   store_.drop_born_before(now - tuning::kLease);
@@ -250,7 +278,8 @@ void Swarm::describe(ViewerStats& stats) const {
 
 Situation Swarm::situation(Instant now) const {
   Situation situation = player_.situation(now, *this);
-  situation.wary = assembler_.alarm().on(now) || !exchange_.mixes() || host_.wants_seals;
+  situation.wary =
+      situation.only_relays || assembler_.alarm().on(now) || !exchange_.mixes() || host_.wants_seals;
   situation.duty = succession_.duty(now);
   situation.captive = captive();
   situation.admission = admission_.state();

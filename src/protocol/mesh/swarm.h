@@ -63,6 +63,7 @@ class Swarm {
   }
   // From now on it only relays, until its receivers have moved.
   void retire() { policy_.retire(); }
+  void limit_receivers(int granted, int crowded) { policy_.limit_receivers(granted, crowded); }
 
   [[nodiscard]] Rung rung() const { return neighbors_.rung(); }
   [[nodiscard]] bool waits() const { return admission_.waits(); }
@@ -70,10 +71,11 @@ class Swarm {
   [[nodiscard]] bool lacking() const { return lacking_; }
   // The first segment that no neighbor had when it joined. 0 until one has the stream.
   [[nodiscard]] SegmentId live_edge() const { return live_edge_; }
-  // The last keyframe before that, or else the live edge.
-  [[nodiscard]] SegmentId first_keyframe() const {
-    return live_edge_ != 0 ? live_edge_ - keyframe_lead_ : wire::kNoEnd;
-  }
+  // The keyframe that was born then, or a little before it while that is a guess. With kNever: the last one
+  // before the live edge, or else the edge.
+  [[nodiscard]] SegmentId first_keyframe(Instant born) const;
+  // Those that have receivers.
+  [[nodiscard]] wire::LaneSet relayed_lanes() const;
   // Not before the live edge.
   [[nodiscard]] SegmentId first_born_since(Instant time) const;
   [[nodiscard]] bool captive() const { return trackers_.reach() == Reach::kSymmetric || scout_.isolated(); }
@@ -88,6 +90,7 @@ class Swarm {
   void handle_coded(Instant now, const Neighbor& from, const wire::Coded& packet);
   void handle_status(Instant now, const Neighbor& from, const wire::Status& status);
   void handle_verified(Instant now, const HeldSegment& segment, const wire::Coded& last);
+  void complete_seals(HeldSegment& segment) const;
   void add_orders(Instant now, NeighborId to, wire::Status& status) const;
   void ban(Instant now, PeerId culprit);
   void shun_liars(Instant now);
@@ -114,7 +117,9 @@ class Swarm {
   Instant scheduled_ = kLongAgo;
   Instant regrown_ = kLongAgo;  // When the trees should be, after the last outage.
   SegmentId live_edge_ = 0;
+  Instant edge_born_ = kLongAgo;
   int keyframe_lead_ = 0;
+  bool only_relays_ = false;  // It decodes nothing, and so can check only sealed rows.
   bool lacking_ = false;
   bool schedule_due_ = false;
 };

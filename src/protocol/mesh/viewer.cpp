@@ -134,7 +134,7 @@ ViewerStats Viewer::take_stats() {
 }
 
 void Viewer::handle_tracker_news(Instant now) {
-  if (leave_at_ == kNever) swarms_.steer(now, playback_, joiner_);
+  if (leave_at_ == kNever) steer(now);
   host_.table->edge = trackers_.edge() ? std::optional{trackers_.edge()->id} : std::nullopt;
   while (const auto news = trackers_.poll_news()) {
     if (const auto* candidates = std::get_if<Candidates>(&*news)) {
@@ -172,22 +172,37 @@ void Viewer::note_verified(Instant now, const Swarm& swarm, const HeldSegment& s
   if (swarms_.keeps_all() && swarm.rung() > kTopRung) return;
   if (segment.header().size != 0) {
     trackers_.keep_receipt(segment.body()->receipt(trackers_.crypto()));
-    const PieceIndex index = segment.body()->index();
-    Decoded each = decoded;
-    const bool only_carried = swarms_.presence().carried == swarm.rung() && swarm.rung() != kWholeStream;
-    for (each.segment = index.first; each.segment < index.end() && !only_carried; ++each.segment)
-      events_.emplace_back(each);
+    if (!swarms_.carries(swarm)) tell_decoded(*segment.body(), decoded);
   }
   if (!plays(swarm)) return note_other_rung(now, swarm, decoded);
   joiner_.note_verified(now, segment);
   if (segment.header().id == playback_.cursor() || joiner_.state() != Joiner::State::kPlaying) play(now);
 }
 
+void Viewer::tell_decoded(const Body& body, Decoded decoded) {
+  const PieceIndex index = body.index();
+  for (decoded.segment = index.first; decoded.segment < index.end(); ++decoded.segment)
+    events_.emplace_back(decoded);
+}
+
+// A rung that it has only carried may be played from now on, so what it holds of that counts as decoded now.
+void Viewer::steer(Instant now) {
+  const Swarm* last = swarms_.all().back();
+  const Rung carried = swarms_.carries(*last) ? last->rung() : kWholeStream;
+  swarms_.steer(now, playback_, joiner_);
+  const Swarm* swarm = carried != kWholeStream ? swarms_.find(carried) : nullptr;
+  if (swarm == nullptr || swarms_.carries(*swarm)) return;
+  for (const auto& [id, piece] : swarm->store().from(swarm->first_born_since(now - playback_.delay()))) {
+    if (piece->body())
+      tell_decoded(*piece->body(), {.age = now - piece->born(), .rung = carried, .piece = id});
+  }
+}
+
 // The playout delay grows to what the next rung needs before playback goes over to it.
 void Viewer::note_other_rung(Instant now, const Swarm& swarm, const Decoded& decoded) {
   if (decoded.age > tuning::kLiveAge) return;
   joiner_.note_other_rung(now);
-  if (swarm.rung() != swarms_.presence().carried && decoded.holdup == wire::Holdup::kNone)
+  if (!swarms_.carries(swarm) && decoded.holdup == wire::Holdup::kNone)
     playback_.jitter_buffer().note_decoded(now, decoded.age);
 }
 
@@ -254,29 +269,20 @@ Duration Viewer::deserted_for(Instant now) const {
 }
 
 Situation Viewer::situation(Instant now, const Swarm& swarm) const {
-  if (!plays(swarm)) {
-    // Until a probe has all lanes, it outbids nobody who plays, and orders no repairs.
-    const bool tentative = swarms_.probes(swarm) && !swarm.lanes().supplied();
+  Situation situation{.deadline = playback_.deadline(),
+                      .playout = playback_.delay(),
+                      .playing = playback_.playing() || !plays(swarm),
+                      .in_step = playback_.in_step(),
+                      .live_edge = live_edge(swarm)};
+  if (plays(swarm)) {
+    situation.waited = joiner_.waited();
+    situation.first_wanted = joiner_.first_repaired();
+  } else {
     const Duration useful = swarms_.keeps_all() ? playback_.deadline() : playback_.delay();
-    const Instant horizon = std::max(now - std::max(useful, tuning::kLiveAge), swarms_.wanted_since(swarm));
-    // With the old rung gone, it fetches the last switch point rather than wait for the next.
-    const SegmentId first =
-        &swarm == &swarms_.watched() ? swarm.first_keyframe() : swarm.first_born_since(horizon);
-    return {.deadline = playback_.deadline(),
-            .playout = playback_.delay(),
-            .playing = !tentative,
-            .in_step = playback_.in_step(),
-            .first_wanted = tentative ? wire::kNoEnd : first,
-            .live_edge = swarm.live_edge(),
-            .lanes = static_cast<wire::LaneSet>((1 << swarms_.lanes_wanted(now, swarm)) - 1)};
+    situation.first_wanted = swarm.first_born_since(now - std::max(useful, tuning::kLiveAge));
   }
-  return {.deadline = playback_.deadline(),
-          .playout = playback_.delay(),
-          .playing = playback_.playing(),
-          .in_step = playback_.in_step(),
-          .waited = joiner_.waited(),
-          .first_wanted = joiner_.first_repaired(),
-          .live_edge = joiner_.live_edge()};
+  swarms_.limit(now, swarm, situation);
+  return situation;
 }
 
 }  // namespace mixcast

@@ -73,7 +73,9 @@ class Viewer final : public Node, private Swarm::Player {
   void note_verified(Instant now, const Swarm& swarm, const HeldSegment& segment,
                      const Decoded& decoded) override;
   void note_other_rung(Instant now, const Swarm& swarm, const Decoded& decoded);
+  void tell_decoded(const Body& body, Decoded decoded);
 
+  void steer(Instant now);
   void tick(Instant now);
   void play(Instant now);
   void admit(Instant now);

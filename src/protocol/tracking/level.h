@@ -11,19 +11,27 @@ namespace mixcast {
 struct RungPresence {
   Rung watched = kWholeStream;
   Rung carried = kWholeStream;  // A rung that it passes on without watching it, if any.
+  Rung ceiling = kWholeStream;  // The highest that its screen, its downlink and its person's wish allow.
   bool lacking = false;         // One of its lanes has no supplier, and is sold out.
   bool climbing = false;        // It wants a higher rung, and the level allows that.
   bool measured = false;        // Its uplink is known, though that may be zero.
 };
 
-// The part of its uplink that a carrier gives to the rung that it carries.
+// The part of its uplink that a carrier lends to a whole lower rung, and to lanes of a higher one.
 inline constexpr double kCarriedShare = 0.6;
+inline constexpr double kLaneCarriedShare = 0.85;
+
+// A carrier must be able to give well more than it takes: 2.5 streams for a whole one, or four lanes for one.
+constexpr Rate least_uplink_to_carry(Rate rung, bool whole) {
+  return rung * (whole ? 2.5 / kCarriedShare : 0.8 / kLaneCarriedShare);
+}
 
 struct RungCensus {
   int viewers = 0;
   int carriers = 0;
   int lacking = 0;
   int climbing = 0;
+  int limited = 0;   // The viewers, of any rung, whose ceiling this is.
   int measured = 0;  // The viewers whose uplink is known.
   Rate upload;       // What those give to this rung,
   Rate carried;      // and what its carriers give.
@@ -42,12 +50,13 @@ struct Level {
   // A viewer counts its uplink as higher by a random part of this, so that equal uplinks do not move as one.
   static constexpr Rate kTieBreak = Rate::kbps(200);
   static constexpr Rate kUnaffordable = Rate::kbps(1e9);
+  static constexpr Duration kAdmissionPeriod = 5s;
 
   struct Terms {
     Rate rate;            // Of the rung's stream. Zero until it is measured.
     Rate price;           // The least uplink that earns this rung.
     double carriers = 0;  // The share of those who could carry it that should.
-    bool open = true;     // It has upload for more viewers.
+    double admitted = 1;  // The share of those who would climb to it that may, in one kAdmissionPeriod.
     bool live = true;     // Its video is coming.
   };
 
@@ -61,6 +70,13 @@ struct Level {
     double total = 0;
     for (const Terms& terms : rungs) total += weight(terms);
     return rung == kWholeStream ? 1 : weight((*this)[rung]) / total;
+  }
+  // The next rung whose video comes.
+  [[nodiscard]] std::optional<Rung> below(Rung rung) const {
+    for (std::size_t i = rung; i < rungs.size(); ++i) {
+      if (rungs[i].live) return static_cast<Rung>(kTopRung + i);
+    }
+    return std::nullopt;
   }
   // The highest rung that everyone may have. Joiners begin there.
   [[nodiscard]] Rung base() const {

@@ -51,7 +51,8 @@ void layout(Io& io, Field<Io, Level>& level) {
     io.kbps(terms.rate);
     io.kbps(terms.price);
     io.share(terms.carriers);
-    io.flags(terms.open, terms.live);
+    io.share(terms.admitted);
+    io.flags(terms.live);
   }
 }
 
@@ -59,7 +60,8 @@ template <typename Io>
 void layout(Io& io, Field<Io, LadderCensus>& census) {
   io.count(census.rungs, kMaxRungs);
   for (auto& rung : census.rungs) {
-    for (auto* count : {&rung.viewers, &rung.carriers, &rung.lacking, &rung.climbing, &rung.measured})
+    for (auto* count :
+         {&rung.viewers, &rung.carriers, &rung.lacking, &rung.climbing, &rung.limited, &rung.measured})
       io.u32(*count);
     io.kbps(rung.upload);
     io.kbps(rung.carried);
@@ -100,7 +102,8 @@ void layout(Io& io, Field<Io, Request>& request) {
   if (on_net) io.kbps(presence.net_rate);
   if (serves_http) io.u32(presence.http_viewers);
   if (in_ladder) {
-    for (auto* rung : {&request.sought, &presence.ladder.watched, &presence.ladder.carried})
+    for (auto* rung :
+         {&request.sought, &presence.ladder.watched, &presence.ladder.carried, &presence.ladder.ceiling})
       io.choice(*rung, kMaxRungs);
     io.flags(presence.ladder.lacking, presence.ladder.climbing, presence.ladder.measured);
   }

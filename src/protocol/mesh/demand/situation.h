@@ -25,6 +25,7 @@ struct Situation {
   int most_suppliers = wire::kLanes;
   SeatUse broken_lane = SeatUse::kBrokenLane;  // What a lane without a supplier may take a seat as.
   SegmentId end_wanted = wire::kNoEnd;         // Nothing from this on is repaired.
+  bool only_relays = false;                    // It decodes nothing, so it takes only sealed rows.
 
   [[nodiscard]] Duration overdue() const { return waited - tuning::kLongWait; }
 };

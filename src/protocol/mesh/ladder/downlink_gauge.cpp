@@ -1,9 +1,12 @@
 #include "protocol/mesh/ladder/downlink_gauge.h"
 
+#include <algorithm>
+
 namespace mixcast {
 namespace {
 
 constexpr Duration kWindow = 200ms;
+constexpr Duration kSlot = kWindow / 2;
 // If every neighbor's datagrams have waited this long, the queue is our own.
 constexpr Duration kQueue = 100ms;
 constexpr Duration kShortQueue = 50ms;
@@ -23,11 +26,12 @@ void DownlinkGauge::note(const Arrival& arrival) {
   const bool drops = arrival.loss > kHeavyLoss && arrival.at - resumed_ > kLossMemory;
   if (gap > kLongestGap || (!drops && arrival.queued < kShortQueue)) relaxed_ = arrival.at;
   const bool full = gap <= kLongestGap && (drops || arrival.queued > kQueue) && since_ != kNever;
-  bytes_ += static_cast<std::int64_t>(arrival.bytes);
+  count(arrival.at, arrival.bytes);
   // If the queue grows this fast, the link is offered over twice what it carries, and waiting costs seconds.
   const bool floods = arrival.queued - first_queued_ > kWindow / 4;
   if (full && arrival.at - since_ < (floods ? kWindow / 2 : kWindow)) return;
-  if (full) measured_ = Rate::of(bytes_, arrival.at - since_);
+  // The loss rate stays high for a while after the link has drained, so a window with no queue may read low.
+  if (full) measured_ = arrival.queued > kQueue ? Rate::of(bytes_, arrival.at - since_) : peak();
   since_ = arrival.at;
   first_queued_ = arrival.queued;
   bytes_ = 0;
@@ -38,7 +42,20 @@ void DownlinkGauge::note_stray(Instant at, std::size_t bytes) {
     since_ = kNever;
     relaxed_ = resumed_ = at;
   }
+  count(at, bytes);
+}
+
+void DownlinkGauge::count(Instant at, std::size_t bytes) {
+  slot_ends_ = std::max(slot_ends_, at - std::ssize(slots_) * kSlot);
+  for (; at >= slot_ends_; slot_ends_ += kSlot) *std::shift_left(slots_.begin(), slots_.end(), 1) = 0;
+  slots_.back() += static_cast<std::int64_t>(bytes);
   bytes_ += static_cast<std::int64_t>(bytes);
+}
+
+Rate DownlinkGauge::peak() const {
+  std::int64_t most = 0;
+  for (std::size_t i = 1; i < slots_.size(); ++i) most = std::max(most, slots_[i - 1] + slots_[i]);
+  return Rate::of(most, 2 * kSlot);
 }
 
 bool DownlinkGauge::strained() const { return last_ - relaxed_ >= kWindow; }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <utility>
 
@@ -27,8 +28,14 @@ class DownlinkGauge {
   [[nodiscard]] std::optional<Rate> take() { return std::exchange(measured_, std::nullopt); }
   // Whether a short queue has stood for a while. That is the first sign of a link that fills.
   [[nodiscard]] bool strained() const;
+  // The most that it has delivered in the last half second or so. The bandwidth is at least that.
+  [[nodiscard]] Rate peak() const;
 
  private:
+  void count(Instant at, std::size_t bytes);
+
+  std::array<std::int64_t, 7> slots_{};  // Bytes, oldest first.
+  Instant slot_ends_ = kLongAgo;
   Instant since_ = kNever;
   Instant last_ = kLongAgo;
   Instant relaxed_ = kLongAgo;

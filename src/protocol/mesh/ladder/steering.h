@@ -9,11 +9,12 @@ namespace mixcast {
 // Sets the Level from the census. It runs wherever a shard is fed: at the origin, or at an edge.
 //
 // The audience's mean uplink, times a *yield*, is the mean bitrate that it can afford. That lies between two
-// rungs: all get the lower, and the strongest uplinks get the higher. Reported uplinks may be false or out of
-// reach, so the yield follows outcomes. It falls while viewers lack lanes, and rises while upload is idle.
+// rungs: all get the lower, and the strongest uplinks get the higher. Viewers whose screen or downlink takes
+// less leave more for the others. Reported uplinks may be false or out of reach, so the yield follows
+// outcomes. It falls while viewers lack lanes, and rises while upload is idle.
 //
-// The strong uplinks thus leave the lower rung, so some of them are asked to carry it, until it is as well
-// supplied as their own.
+// A rung whose own viewers upload too little gets carriers, and a rung admits climbers only as fast as its
+// trees can grow.
 class Steering {
  public:
   struct Rendition {
@@ -27,18 +28,24 @@ class Steering {
   [[nodiscard]] const Level& update(Instant now, std::span<const Rendition> rungs, LadderCensus census);
 
  private:
-  void adapt_yield(Instant now, const RungCensus& all, double supply);
-  void choose_base(double affordable, std::span<const Rendition> rungs);
-  void set_prices(double affordable, std::span<const Rendition> rungs, const LadderCensus& census);
-  void recruit_carriers(double seconds, std::span<const Rendition> rungs, const LadderCensus& census);
+  struct Audience;
+
+  void adapt_yield(Instant now, const Audience& audience);
+  // Both figures are affordable bitrates.
+  void choose_base(Instant now, double to_rise, double to_stay, const Audience& audience);
+  void set_prices(double affordable, const Audience& audience);
+  [[nodiscard]] double admitted(std::size_t rung, double places, const Audience& audience) const;
+  [[nodiscard]] double whole_carriers(std::size_t rung, const Audience& audience) const;
+  [[nodiscard]] double lane_carriers(std::size_t rung, const Audience& audience) const;
 
   Level level_;
   double yield_ = 1;  // As a share of the usual one.
   std::optional<double> affordable_kbps_;
   std::size_t base_ = 0;
-  bool begun_ = false;
+  Instant begun_ = kNever;
   Instant updated_ = kLongAgo;
   Instant adapted_ = kLongAgo;
+  Instant base_fell_ = kLongAgo;
   Instant short_since_ = kNever;
   Instant calm_since_ = kNever;
 };

@@ -1,32 +1,33 @@
 #include "protocol/mesh/ladder/switcher.h"
 
-#include <ranges>
-
+#include "protocol/mesh/ladder/shares.h"
 #include "protocol/mesh/tuning.h"
 
 namespace mixcast {
 namespace {
 
-constexpr Duration kProbeStep = 350ms;
-// For how long the new rung must have come in time. A climb sees at least one keyframe.
-constexpr Duration kProofOfClimb = 1500ms;
-constexpr Duration kProof = 400ms;
-// Time to find neighbors and six suppliers, and for the playout delay to grow.
-constexpr Duration kLongestApproach = 10s;
 constexpr Duration kShortestCarry = 30s;
-constexpr Duration kStall = 300ms;
-// Without a new piece for this long, the old rung is not worth keeping.
-constexpr Duration kDry = 1s;
+constexpr Duration kCarryRest = 10s;
+// A carrier's suppliers take so many of its receivers' seats.
+constexpr int kSeatsOfWholeRung = 2;
+constexpr int kSeatsOfLane = 1;
+constexpr int kSeatsOfMove = 3;
+// New lanes come less evenly until they have found their places. Playback keeps at least this delay from
+// before a switch until a while after it.
+constexpr Duration kReserve = 900ms;
+constexpr Duration kReserveKept = 6s;
+// With a hole of this age, the watched rung does not come as it should.
+constexpr Duration kBehind = tuning::kLiveAge + tuning::kTwoTries;
+
+constexpr double kTopStreamsWorthFinding = 2;
 
 double luck_of(PeerId self) { return Random{static_cast<std::uint64_t>(self)}.unit(); }
 
-bool is_modest(const Swarm& swarm, std::optional<SwitchReason> move, const Level& level) {
-  return move == SwitchReason::kRoom && swarm.rung() < level.base();
-}
-
-void leave(std::unique_ptr<Swarm>& swarm) {
-  if (swarm) swarm->exchange().leave();
-  swarm.reset();
+// A Move or a Carrier.
+template <typename Holder>
+void leave(std::optional<Holder>& holder) {
+  if (holder) holder->swarm().exchange().leave();
+  holder.reset();
 }
 
 }  // namespace
@@ -34,9 +35,9 @@ void leave(std::unique_ptr<Swarm>& swarm) {
 Switcher::Switcher(Swarm::Host& host, Swarm::Player& player, RungWish wish, bool keeps_all)
     : host_(host),
       player_(player),
+      keeps_all_(keeps_all),
       chooser_(std::move(wish), luck_of(host.table->links.self())),
       watched_(std::make_unique<Swarm>(host, player, kWholeStream)),
-      keeps_all_(keeps_all),
       played_(&watched_->store()) {}
 
 void Switcher::handle_datagram(Instant now, const Datagram& datagram) {
@@ -55,7 +56,7 @@ void Switcher::steer(Instant now, Playback& playback, Joiner& joiner) {
   if (keeps_all_) {
     keep_all(now, host_.trackers.level(), playback, joiner);
   } else if (!ladder.empty()) {
-    choose(now, ladder, playback, joiner);
+    choose(now, host_.trackers.level(), playback, joiner);
   } else if (watched_->rung() != kWholeStream) {
     jump(now, {kWholeStream, SwitchReason::kChoice}, playback, joiner);
   }
@@ -68,8 +69,18 @@ void Switcher::steer(Instant now, Playback& playback, Joiner& joiner) {
 
 void Switcher::follow_playback(Instant now, const Playback& playback, Joiner& joiner) {
   if (std::exchange(played_, &playback.store()) == &playback.store()) return;
-  if (played_ != &watched_->store()) promote_second(now, joiner);
-  joiner.follow_playback(watched_->live_edge());
+  if (played_ != &watched_->store())
+    drain(now, watch(now, take_swarm(now, move_.value().swarm().rung()), joiner));
+  joiner.follow_playback(std::max(watched_->live_edge(), playback.cursor()));
+}
+
+void Switcher::limit(Instant now, const Swarm& swarm, Situation& situation) const {
+  if (carrier_ && carries(swarm)) carrier_->limit(now, situation);
+  if (move_ && &move_->swarm() == &swarm) move_->limit(now, situation);
+  if (&swarm != watched_.get()) return;
+  if (move_) move_->limit_old(swarm.store(), situation);
+  // With the old rung gone, it fetches a past switch point rather than wait for the next.
+  if (played_ != &swarm.store()) situation.first_wanted = swarm.first_keyframe(rejoins_at_);
 }
 
 Swarm* Switcher::find(Rung rung) const {
@@ -80,59 +91,31 @@ Swarm* Switcher::find(Rung rung) const {
 
 wire::Few<Swarm*, kMaxRungs> Switcher::all() const {
   wire::Few<Swarm*, kMaxRungs> swarms{watched_.get()};
-  if (second_) swarms.push_back(second_.get());
-  if (retired_) swarms.push_back(retired_.get());
+  if (move_) swarms.push_back(&move_->swarm());
+  if (carrier_) swarms.push_back(&carrier_->swarm());
   for (const auto& swarm : lower_) swarms.push_back(swarm.get());
   return swarms;
 }
 
-int Switcher::lanes_wanted(Instant now, const Swarm& swarm) const {
-  return probes(swarm)
-             ? std::min<int>(1 + (now - std::max(second_since_, probing_since_)) / kProbeStep, wire::kLanes)
-             : wire::kLanes;
-}
-
 bool Switcher::can_step_down() const {
-  if (watched_->rung() == kWholeStream) return false;
   const Level& level = host_.trackers.level();
-  return std::ranges::any_of(level.rungs | std::views::drop(watched_->rung()), &Level::Terms::live) &&
-         !chooser_.pinned(level.ladder);
+  return watched_->rung() != kWholeStream && level.below(watched_->rung()) && !chooser_.pinned(level.ladder);
 }
 
 RungPresence Switcher::presence() const {
+  const bool stays = carrier_ && carrier_->load() != Carrier::Load::kDraining;
   return {.watched = watched_->rung(),
-          .carried = second_ && !move_ ? second_->rung() : kWholeStream,
+          .carried = stays ? carrier_->swarm().rung() : kWholeStream,
+          .ceiling = keeps_all_ ? watched_->rung() : chooser_.ceiling(),
           .lacking = watched_->lacking(),
           .climbing = chooser_.climbing(),
           .measured = !watched_->exchange().uplink().unmeasured()};
 }
 
-void Switcher::choose(Instant now, const Ladder& ladder, Playback& playback, Joiner& joiner) {
-  const Uplink& uplink = watched_->exchange().uplink();
-  const RungChooser::Facts facts{
-      .ladder = ladder,
-      .level = host_.trackers.level(),
-      .watched = watched_->rung(),
-      .uplink = uplink.unmeasured() ? std::nullopt : std::optional{uplink.capacity()},
-      .playing = playback.playing() && now - playback.played_at() < kDry,
-      .lacking = watched_->lacking()};
-  const bool valid = facts.watched != kWholeStream && facts.watched <= ladder.size();
-  if (second_ && second_->rung() > ladder.size()) leave(second_);
-  playback.aim_at(&watched_->store(), jumped_for_);
-  if (valid) watch_downlink(now, facts.level);
-  const RungChooser::Choice choice = chooser_.choose(now, facts);
-  if (choice.rung == facts.watched || (choice.reason == SwitchReason::kRoom && downlink_.strained()))
-    return carry(now, chooser_.choose_carried(facts, presence().carried),
-                 now - playback.played_at() > kStall);
-  const bool overlaps =
-      valid && facts.playing && played_ == &watched_->store() && choice.reason != SwitchReason::kDownlink;
-  overlaps ? approach(now, choice, playback, joiner) : jump(now, choice, playback, joiner);
-}
-
 void Switcher::keep_all(Instant now, const Level& level, Playback& playback, Joiner& joiner) {
   const Rung top = level.ladder.empty() ? kWholeStream : kTopRung;
   if (watched_->rung() != top) jump(now, {top, SwitchReason::kChoice}, playback, joiner);
-  for (; top + lower_.size() > level.ladder.size(); lower_.pop_back()) leave(lower_.back());
+  for (; top + lower_.size() > level.ladder.size(); lower_.pop_back()) lower_.back()->exchange().leave();
   while (top + lower_.size() < level.ladder.size()) {
     lower_.push_back(std::make_unique<Swarm>(host_, player_, top + lower_.size() + 1));
     lower_.back()->exchange().set_measures(false);
@@ -145,113 +128,181 @@ void Switcher::keep_all(Instant now, const Level& level, Playback& playback, Joi
   host_.trackers.seek_rung(now, neediest);
 }
 
+void Switcher::choose(Instant now, const Level& level, Playback& playback, Joiner& joiner) {
+  const Rung watched = watched_->rung();
+  const bool valid = watched != kWholeStream && watched <= level.ladder.size();
+  if (move_ && (!valid || move_->swarm().rung() > level.ladder.size())) leave(move_);
+  if (carrier_ && (!valid || carrier_->swarm().rung() > level.ladder.size())) leave(carrier_);
+  playback.aim_at(&watched_->store(), jumped_for_);
+  if (valid) watch_downlink(now, level);
+  Uplink& uplink = host_.exchange.egress->uplink;
+  uplink.set_worth_finding(level[kTopRung].rate * kTopStreamsWorthFinding);
+  const bool begun = playback.playing() && playback.played() > 0;
+  const RungChooser::Facts facts{
+      .level = level,
+      .watched = watched,
+      .approached = move_ ? move_->swarm().rung() : kWholeStream,
+      .uplink = uplink.unmeasured() ? std::nullopt : std::optional{uplink.capacity()},
+      .playing = begun && now - playback.played_at() < kBehind,
+      .lacking = watched_->lacking(),
+      .behind = falls_behind(now, playback)};
+  const RungChooser::Choice choice = chooser_.choose(now, facts);
+  const bool moves = choice.rung != watched;
+  if (moves || chooser_.troubled()) reserve_until_ = begun ? now + kReserveKept : kLongAgo;
+  playback.set_reserve(now < reserve_until_ ? kReserve : 0ms);
+
+  const bool can_stay = valid && begun && played_ == &watched_->store() && !choice.at_once;
+  if (moves && !can_stay) return jump(now, choice, playback, joiner);
+  if (move_ && facts.approached != choice.rung) withdraw(now, "unwanted");
+  const bool prepared =
+      choice.reason != SwitchReason::kRoom || (playback.has_reserve() && !downlink_.strained());
+  if (moves && !move_ && prepared) begin_move(now, choice, level);
+  if (move_) return advance_move(now, playback, joiner);
+  carry(now, chooser_.choose_carried(facts, presence().carried));
+}
+
 // A second swarm that fills the downlink goes before the picture suffers, without waiting for a measurement.
 void Switcher::watch_downlink(Instant now, const Level& level) {
   if (const auto bandwidth = downlink_.take()) {
     MIXCAST_TRACE("downlink.full", {"kbps", bandwidth->to_kbps()});
     chooser_.note_downlink(now, *bandwidth);
   }
-  const bool optional = second_ && (!move_ || move_ == SwitchReason::kRoom);
-  if (!optional || !downlink_.strained()) return;
-  // The queue began a step or two ago.
-  const double share =
-      probes(*second_) ? std::max(lanes_wanted(now - 3 * kProbeStep, *second_), 0) / double{wire::kLanes} : 1;
-  const double watched = level[watched_->rung()].rate.to_kbps();
-  MIXCAST_TRACE("rung.withdrawn", {"rung", second_->rung()}, {"reason", "downlink"});
-  chooser_.note_strain(now, Rate::kbps(watched + level[second_->rung()].rate.to_kbps() * share));
-  leave(second_);
+  if (!downlink_.strained()) return;
+  const auto fills = [&](const Swarm& swarm, double part) {
+    return !RungChooser::carries_both(downlink_.peak(), level[watched_->rung()].rate,
+                                      level[swarm.rung()].rate * part);
+  };
+  if (carrier_ &&
+      fills(carrier_->swarm(), carrier_->load() == Carrier::Load::kLanes ? 1.0 / wire::kLanes : 1)) {
+    chooser_.note_strain(now, downlink_.peak());
+    may_carry_ = now + kShortestCarry;
+    leave(carrier_);
+  }
+  if (!move_ || move_->style() != Move::Style::kProbe || !fills(move_->swarm(), 1)) return;
+  MIXCAST_TRACE("rung.withdrawn", {"rung", move_->swarm().rung()}, {"reason", "downlink"},
+                {"kbps", downlink_.peak().to_kbps()});
+  chooser_.note_strain(now, downlink_.peak());
+  leave(move_);
+}
+
+// A silent source or a hiccup of its own line is no reason to switch, and then nothing newer comes.
+bool Switcher::falls_behind(Instant now, const Playback& playback) const {
+  const Store& store = watched_->store();
+  if (!playback.playing() || played_ != &store || !store.flowing(now) || playback.lapsed(now)) return false;
+  const HeldSegment* last = store.last_in_row(playback.cursor());
+  const auto after = store.from(last != nullptr ? last->header().id + 1 : playback.cursor());
+  const Instant hole = after.empty() ? now : after.front().segment->born();
+  return now - hole > kBehind && hole > playback.calm_since();
 }
 
 void Switcher::jump(Instant now, RungChooser::Choice choice, Playback& playback, Joiner& joiner) {
   MIXCAST_TRACE("rung.jumped", {"rung", choice.rung}, {"reason", name_of(choice.reason)});
-  set_second(now, choice.rung);
-  promote_second(now, joiner);
-  leave(retired_);
+  watch(now, take_swarm(now, choice.rung), joiner)->exchange().leave();
+  leave(move_);
+  leave(carrier_);
   jumped_for_ = choice.reason;
+  rejoins_at_ = playback.last_switch_point_in_reach();
   playback.aim_at(&watched_->store(), jumped_for_);
 }
 
-void Switcher::approach(Instant now, RungChooser::Choice choice, Playback& playback, Joiner& joiner) {
-  set_second(now, choice.rung);
-  if (!std::exchange(move_, choice.reason)) second_since_ = flowing_since_ = now;
+void Switcher::begin_move(Instant now, RungChooser::Choice choice, const Level& level) {
   const bool climbs = choice.reason == SwitchReason::kRoom;
-  if (second_->live_edge() == 0) probing_since_ = now;
-  if (!second_->lanes().supplied()) supplied_since_ = now;
-  if (!second_flows(now, playback.delay())) flowing_since_ = now;
-  if (now - flowing_since_ >= (climbs ? kProofOfClimb : kProof))
-    playback.aim_at(&second_->store(), choice.reason);
-  if (flowing_since_ - second_since_ < kLongestApproach) return;
-  if (!climbs) return jump(now, choice, playback, joiner);
-  MIXCAST_TRACE("rung.withdrawn", {"rung", choice.rung});
-  chooser_.note_failed_climb(now);
-  leave(second_);
+  const Move::Style wide = climbs ? Move::Style::kProbe : Move::Style::kOverlap;
+  const bool overlaps = chooser_.may_carry_both(level[watched_->rung()].rate, level[choice.rung].rate);
+  MIXCAST_TRACE("rung.approached", {"rung", choice.rung}, {"reason", name_of(choice.reason)},
+                {"overlaps", overlaps});
+  move_.emplace(now, take_swarm(now, choice.rung), choice.reason, overlaps ? wide : Move::Style::kCutOver);
+  if (carrier_) carrier_->set_load(now, Carrier::Load::kDraining);
 }
 
-void Switcher::carry(Instant now, Rung rung, bool stalled) {
+void Switcher::advance_move(Instant now, Playback& playback, Joiner& joiner) {
+  Move& move = move_.value();
+  const Move::Progress progress = move.advance(now, playback);
+  // The old swarm still repairs, and a picture that waits a moment is better than one that skips.
+  if (progress == Move::Progress::kReady) playback.aim_at(&move.swarm().store(), move.reason(), kBehind);
+  if (progress != Move::Progress::kFailed) return;
+  if (move.reason() == SwitchReason::kChoice || move.reason() == SwitchReason::kDownlink)
+    return jump(now, {move.swarm().rung(), move.reason()}, playback, joiner);
+  chooser_.note_failed_move(now);
+  withdraw(now, "late");
+}
+
+void Switcher::withdraw(Instant now, [[maybe_unused]] std::string_view reason) {
+  const Rung rung = move_.value().swarm().rung();
+  MIXCAST_TRACE("rung.withdrawn", {"rung", rung}, {"reason", reason});
+  drain(now, take_swarm(now, rung));
+}
+
+void Switcher::carry(Instant now, Rung rung) {
   // Its own picture comes first, and may need the seats.
-  if (stalled || downlink_.strained())
-    may_carry_ = std::max(may_carry_, now + (second_ ? kShortestCarry : kDry));
-  if (now < may_carry_) return leave(second_);
-  const bool was_moving = std::exchange(move_, std::nullopt).has_value();
-  if (second_ && !was_moving && now - second_since_ < kShortestCarry) return;
-  const bool settled = played_ == &watched_->store() && !retired_;
-  rung != kWholeStream&& settled ? set_second(now, rung) : leave(second_);
-}
-
-void Switcher::set_second(Instant now, Rung rung) {
-  if (second_ && second_->rung() == rung) return;
-  MIXCAST_TRACE("rung.joined", {"rung", rung});
-  leave(second_);
-  if (retired_ && retired_->rung() == rung) leave(retired_);
-  if (&host_.stores[rung] != played_) host_.stores[rung] = {};
-  second_ = std::make_unique<Swarm>(host_, player_, rung);
-  second_->exchange().set_measures(false);
-  second_since_ = flowing_since_ = now;
-}
-
-void Switcher::promote_second(Instant now, Joiner& joiner) {
-  chooser_.note_switch(now, watched_->rung(), second_->rung());
-  leave(retired_);
-  retired_ = std::exchange(watched_, std::move(second_));
-  retired_->retire();
-  retired_->exchange().set_measures(false);
-  watched_->exchange().set_measures(true);
-  joiner.set_neighbors(watched_->neighbors().all());
-  move_.reset();
-  switched_ = now;
-}
-
-bool Switcher::second_flows(Instant now, Duration delay) const {
-  // Above the base rung, it takes only places that are free.
-  const bool modest = is_modest(*second_, move_, host_.trackers.level());
-  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
-    const auto& order = second_->lanes()[lane].current();
-    if (!order || (modest && order->standing != wire::Standing::kGranted)) return false;
+  if (chooser_.troubled() || played_ != &watched_->store())
+    may_carry_ = std::max(may_carry_, now + kCarryRest);
+  if (now < may_carry_) rung = kWholeStream;
+  const Carrier::Load load = rung > watched_->rung() ? Carrier::Load::kWhole : Carrier::Load::kLanes;
+  if (!carrier_) {
+    if (rung != kWholeStream) carrier_.emplace(now, take_swarm(now, rung), load);
+  } else if (carrier_->swarm().rung() == rung) {
+    carrier_->set_load(now, load);
+  } else if (now < may_carry_ || now - carrier_->since() > kShortestCarry) {
+    carrier_->set_load(now, Carrier::Load::kDraining);
   }
-  const HeldSegment* last =
-      second_->store().last_in_row(second_->first_born_since(std::max(now - delay, wanted_since(*second_))));
-  return last != nullptr && now - last->born() < delay;
+}
+
+std::unique_ptr<Swarm> Switcher::take_swarm(Instant now, Rung rung) {
+  if (move_ && move_->swarm().rung() == rung) return std::exchange(move_, std::nullopt).value().release();
+  if (carrier_ && carrier_->swarm().rung() == rung) {
+    if (!carrier_->spent(now)) return std::exchange(carrier_, std::nullopt).value().release();
+    leave(carrier_);
+  }
+  MIXCAST_TRACE("rung.joined", {"rung", rung});
+  if (&host_.stores[rung] != played_) host_.stores[rung] = {};
+  auto swarm = std::make_unique<Swarm>(host_, player_, rung);
+  swarm->exchange().set_measures(false);
+  return swarm;
+}
+
+std::unique_ptr<Swarm> Switcher::watch(Instant now, std::unique_ptr<Swarm> swarm, Joiner& joiner) {
+  chooser_.note_switch(now, watched_->rung(), swarm->rung());
+  watched_->exchange().set_measures(false);
+  swarm->exchange().set_measures(true);
+  joiner.set_neighbors(swarm->neighbors().all());
+  switched_ = now;
+  return std::exchange(watched_, std::move(swarm));
+}
+
+void Switcher::drain(Instant now, std::unique_ptr<Swarm> swarm) {
+  leave(carrier_);
+  carrier_.emplace(now, std::move(swarm), Carrier::Load::kDraining);
+}
+
+void Switcher::share(Instant now) {
+  const double moved = move_ ? move_->claim(now) : 0;
+  const double lent = carrier_ ? std::min(carrier_->claim(now), 1 - moved) : 0;
+  const bool cuts_over = move_ && move_->style() == Move::Style::kCutOver;
+  wire::Few<Stake, 3> stakes{{watched_.get(), 1 - lent - moved, !cuts_over}};
+  int receivers = tuning::kReceivers;
+  if (carrier_) {
+    stakes.push_back({&carrier_->swarm(), lent, carrier_->load() != Carrier::Load::kDraining});
+    receivers -= carrier_->load() == Carrier::Load::kWhole ? kSeatsOfWholeRung : kSeatsOfLane;
+  }
+  if (move_) stakes.push_back({&move_->swarm(), moved});
+  share_uplink({stakes.data(), stakes.size()}, move_ ? tuning::kReceivers - kSeatsOfMove : receivers);
 }
 
 void Switcher::tidy(Instant now, const Playback& playback) {
-  if (retired_ && (retired_->exchange().supplier().booked() == 0 || now - switched_ > tuning::kEvictionGrace))
-    leave(retired_);
+  if (carrier_ && !carrier_->advance(now)) leave(carrier_);
   for (Rung rung = 0; rung <= kMaxRungs; ++rung) {
     Store& store = host_.stores[rung];
     if (store.from(0).empty() || find(rung) != nullptr) continue;
     store.drop_expired(now);
     if (&store != &playback.store()) store = {};
   }
-  if (!second_) move_.reset();
-  // A probe above the base rung gives nothing there, since it may well withdraw. When the base rung rises,
-  // the whole audience climbs, and must bring its upload along.
-  const double lent = second_ && !is_modest(*second_, move_, host_.trackers.level()) ? kCarriedShare : 0;
-  watched_->exchange().set_share(1 - lent);
-  if (second_) second_->exchange().set_share(lent);
+  share(now);
+  Swarm* second = move_ ? &move_->swarm() : find(presence().carried);
   const bool second_needs =
-      second_ && (move_ || !watched_->lanes().any_urgent(now)) &&
-      (second_->lanes().any_urgent(now) || second_->neighbors().size() < watched_->neighbors().size());
-  host_.trackers.seek_rung(now, (second_needs ? second_ : watched_)->rung());
+      second != nullptr && (move_ || !watched_->lanes().any_urgent(now)) &&
+      (second->lanes().any_urgent(now) || second->neighbors().size() < watched_->neighbors().size());
+  host_.trackers.seek_rung(now, second_needs ? second->rung() : watched_->rung());
 }
 
 }  // namespace mixcast

@@ -131,9 +131,21 @@ void Playback::advance(Instant now, EventTime clock) {
   end(now);
 }
 
-void Playback::aim_at(const Store* store, SwitchReason reason) {
+void Playback::aim_at(const Store* store, SwitchReason reason, Duration patience) {
+  switch_patience_ = patience;
   next_store_ = store != store_ ? store : nullptr;
   if (next_store_ != nullptr) switch_reason_ = reason;
+}
+
+Instant Playback::last_switch_point_in_reach() const {
+  Instant born = kNever;
+  SegmentId next = cursor_;
+  for (const auto& [id, segment] : store_->from(cursor_)) {
+    if (id != next++) break;
+    if (segment->header().keyframe) born = segment->born();
+    if (!segment->body()) break;
+  }
+  return born;
 }
 
 void Playback::move_to(const Store& store, SwitchReason reason) {
@@ -167,7 +179,8 @@ const HeldSegment* Playback::next_verified() const {
 Duration Playback::target(Duration overdue) const {
   // To win back what a stall has added would only be to lose it again in the next, and both would count.
   const Duration spent = std::max<Duration>(lost_ - kSlightLoss, 0ms);
-  const Duration aim = std::max(jitter_buffer_.target(overdue), safe_delay(jitter_buffer_) + spent);
+  const Duration aim =
+      std::max({jitter_buffer_.target(overdue), safe_delay(jitter_buffer_) + spent, reserve_});
   const Duration wanted = std::clamp(aim, range_.least, range_.most);
   return std::clamp(wanted, least_delay(), deadline());
 }
@@ -207,8 +220,9 @@ void Playback::try_to_switch(Instant now, EventTime clock) {
     if (!piece->header().keyframe || !piece->body()) continue;
     const SegmentId first = piece->body()->index().first;
     if (first < unpacker_.next()) continue;
+    const Duration due = lapsed(now) ? delay_ : std::min(delay_ + switch_patience_, deadline());
     const bool dry =
-        (store_->last_in_row(cursor_) == nullptr || lapsed(now)) && clock - piece->body()->born() >= delay_;
+        (store_->last_in_row(cursor_) == nullptr || lapsed(now)) && clock - piece->body()->born() >= due;
     if (first > unpacker_.next() && !dry) return;
     MIXCAST_TRACE("play.switched", {"segment", first}, {"rung", piece->body()->rung()},
                   {"skipped", first - unpacker_.next()});

@@ -58,7 +58,13 @@ class Playback {
   void stop() { playing_ = false; }
   void advance(Instant now, EventTime clock);
   // Goes over to another rung's store at the first switch point that it holds. Null: stays.
-  void aim_at(const Store* store, SwitchReason reason = {});
+  // `patience`: how much later than that is due it may still wait for the old rung's last segments.
+  void aim_at(const Store* store, SwitchReason reason = {}, Duration patience = {});
+  // The birth of the last switch point that it has yet to play, and holds all segments before. Or kNever.
+  [[nodiscard]] Instant last_switch_point_in_reach() const;
+  // A delay that it moves up to for the time being, however well the segments come.
+  void set_reserve(Duration reserve) { reserve_ = reserve; }
+  [[nodiscard]] bool has_reserve() const { return delay_ >= std::min(reserve_, target()) * 7 / 8; }
   // Goes over at once. Only while nothing plays.
   void move_to(const Store& store, SwitchReason reason);
   [[nodiscard]] const Store& store() const { return *store_; }
@@ -113,6 +119,8 @@ class Playback {
   const Store* store_;
   const Store* next_store_ = nullptr;
   SwitchReason switch_reason_{};
+  Duration switch_patience_{};
+  Duration reserve_{};
   std::deque<ViewerEvent>& events_;
   Unpacker unpacker_{events_};
   JitterBuffer jitter_buffer_;

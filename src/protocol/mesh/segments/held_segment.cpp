@@ -47,6 +47,12 @@ void HeldSegment::set_seals(Seals seals) {
   arrived_ = sealed_count_ = quota_;
 }
 
+void HeldSegment::complete_seals(const Channel& channel, wire::Lane lane) {
+  if (!body_ || !seals_ || sealed_count_[lane] >= quota_[lane]) return;
+  for (const SealedRow& made : seal_rows(channel, seals_->root.signature, *body_).rows)
+    keep_sealed({.lane = made.lane, .seal = made.seal, .row = made.row});
+}
+
 std::vector<HeldSegment::Claim> HeldSegment::purge() {
   std::vector<Claim> claims;
   for (const auto& [index, sender, lane] : partial().claims) {

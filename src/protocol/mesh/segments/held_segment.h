@@ -35,6 +35,9 @@ class HeldSegment {
   bool verify(const Channel& channel);
   void set_body(Body body);
   void set_seals(Seals seals);
+  // Once it is verified: adds the sealed rows that have not come, if this lane lacks one and any seal has
+  // come.
+  void complete_seals(const Channel& channel, wire::Lane lane);
   // Drops all but the sealed rows, and returns the claims among those dropped.
   std::vector<Claim> purge();
 

@@ -88,7 +88,7 @@ void Uplink::handle_feedback(Instant now, const QueueGauge::Feedback& feedback, 
 }
 
 bool Uplink::probe_due(Instant now) const {
-  if (ramp_) return ramp_->probe_due(now, std::min(cap_, stream_ * kStreamsPadded));
+  if (ramp_) return ramp_->probe_due(now, std::min(cap_, std::max(stream_ * kStreamsPadded, worth_finding_)));
   if (server_ || probe_ || cap_ == Rate{} || estimator_.congested()) return false;
   if (!pacer_.may_send(now)) return false;
   return now - probed_ >= rest(pacer_.busy_for(now) > kShortestProbe);

@@ -51,6 +51,8 @@ class Uplink {
   // A datagram has waited this long to be read, or a live packet to be sent.
   void note_behind(Duration waited) { behind_ = std::max(behind_, waited); }
   void set_stream_rate(Rate rate) { stream_ = rate; }
+  // In a ladder a faster uplink earns a higher rung, so a browser looks for this much even while it is idle.
+  void set_worth_finding(Rate rate) { worth_finding_ = rate; }
   void note_sent(Instant now, std::size_t bytes);
   // Bytes that left without waiting for the pacer, on another's behalf.
   void note_overhead(Instant now, std::size_t bytes);
@@ -82,6 +84,7 @@ class Uplink {
 
   Rate cap_;
   Rate stream_;  // Zero until it is known.
+  Rate worth_finding_;
   Pacer pacer_;
   SendHistory history_;
   QueueGauge gauge_;

@@ -1,0 +1,110 @@
+#include "protocol/mesh/ladder/move.h"
+
+#include "protocol/mesh/tuning.h"
+
+namespace mixcast {
+namespace {
+
+constexpr Duration kProbeStep = 350ms;
+// For how long the new rung must have come in time. A climb sees at least one keyframe.
+constexpr Duration kProofOfClimb = 1500ms;
+constexpr Duration kProof = 400ms;
+// Time to find neighbors and six suppliers, and for the playout delay to grow.
+constexpr Duration kLongestApproach = 10s;
+// By so much the births of one switch point's pieces may differ between rungs.
+constexpr Duration kSameBirth = 100ms;
+constexpr double kMostClaim = 0.7;
+
+wire::LaneSet lanes_from(wire::Lane first, std::int64_t count) {
+  wire::LaneSet lanes = 0;
+  for (int i = 0; i < std::min<std::int64_t>(count, wire::kLanes); ++i)
+    lanes |= wire::only((first + i) % wire::kLanes);
+  return lanes;
+}
+
+}  // namespace
+
+Move::Move(Instant now, std::unique_ptr<Swarm> swarm, SwitchReason reason, Style style)
+    : swarm_(std::move(swarm)),
+      reason_(reason),
+      style_(style),
+      first_lane_(swarm_->lanes().home()),
+
+      began_(now),
+      met_(now),
+      supplied_(now),
+      flowing_(now) {}
+
+Move::Progress Move::advance(Instant now, const Playback& playback) {
+  if (swarm_->live_edge() == 0) met_ = now;
+  if (style_ == Style::kCutOver) return advance_cut_over(now, playback);
+  const bool climbs = reason_ == SwitchReason::kRoom;
+  if (!swarm_->lanes().supplied()) supplied_ = now;
+  // A climb is optional, so its pieces must come with time to spare.
+  if (!flows(now, climbs ? playback.delay() * 3 / 4 : playback.delay())) flowing_ = now;
+  if (flowing_ - began_ > kLongestApproach) return Progress::kFailed;
+  const bool old_is_dry = playback.store().last_in_row(playback.cursor()) == nullptr;
+  const bool proven = climbs ? now - flowing_ >= kProofOfClimb : now - flowing_ >= kProof || old_is_dry;
+  return proven ? Progress::kReady : Progress::kApproaching;
+}
+
+Move::Progress Move::advance_cut_over(Instant now, const Playback& playback) {
+  for (const auto& [serial, piece] : swarm_->store().from(0)) {
+    if (!cut_ && piece->header().keyframe && piece->born() > began_) cut_ = {serial, piece->born()};
+  }
+  if (!cut_) return now - began_ > 2 * kLongestApproach ? Progress::kFailed : Progress::kApproaching;
+  if (reason_ != SwitchReason::kRoom)
+    return now - cut_->born > playback.deadline() ? Progress::kFailed : Progress::kReady;
+  if (swarm_->store().last_in_row(cut_->serial) != nullptr && swarm_->lanes().supplied())
+    return Progress::kReady;
+  // To go back takes about as long as to go on, so it does that only if the new rung has no places.
+  const Duration patience =
+      swarm_->lanes().supplied() ? playback.delay() + tuning::kLiveAge : playback.delay() / 2;
+  return now - cut_->born > patience ? Progress::kFailed : Progress::kApproaching;
+}
+
+void Move::limit(Instant now, Situation& situation) const {
+  if (reason_ == SwitchReason::kRoom && !cut_) situation.broken_lane = SeatUse::kLane;
+  situation.first_wanted =
+      swarm_->first_born_since(wanted_since(now, std::max(situation.playout, tuning::kLiveAge)));
+  if (cut_) {
+    situation.first_wanted = situation.live_edge = cut_->serial;
+  } else if (style_ == Style::kCutOver) {
+    situation.lanes = lanes_from(first_lane_, 1);
+    situation.first_wanted = wire::kNoEnd;
+  } else if (style_ == Style::kProbe) {
+    situation.lanes = lanes_from(first_lane_, 1 + (now - met_) / kProbeStep);
+    // Until a probe has all lanes, it outbids nobody who plays, and orders no repairs.
+    situation.playing = swarm_->lanes().supplied();
+    if (!situation.playing) situation.first_wanted = wire::kNoEnd;
+  }
+  situation.lanes |= swarm_->relayed_lanes();
+}
+
+void Move::limit_old(const Store& old, Situation& situation) const {
+  if (!cut_) return;
+  for (const auto& [serial, piece] : old.from(0)) {
+    if (!piece->header().keyframe || piece->born() < cut_->born - kSameBirth) continue;
+    situation.end_wanted = serial;
+    situation.lanes = 0;
+    return;
+  }
+}
+
+double Move::claim(Instant now) const {
+  return kMostClaim * std::min(to_ms(now - met_) / to_ms(wire::kLanes * kProbeStep), 1.0);
+}
+
+// What was born before a probe had all its lanes is not repaired.
+Instant Move::wanted_since(Instant now, Duration delay) const {
+  return std::max(now - delay, style_ == Style::kProbe ? supplied_ : kLongAgo);
+}
+
+bool Move::flows(Instant now, Duration delay) const {
+  if (!swarm_->lanes().supplied()) return false;
+  const HeldSegment* last =
+      swarm_->store().last_in_row(swarm_->first_born_since(wanted_since(now, delay * 3 / 2)));
+  return last != nullptr && now - last->born() < delay;
+}
+
+}  // namespace mixcast
