@@ -12,7 +12,6 @@ export async function followEvent(channel, onEvent) {
     try {
       const answer = await fetch(url, { signal: AbortSignal.timeout?.(10_000) });
       event = answer.status === 404 ? {} : await answer.json();
-      if (event.tunnel) event.open = event.tunnel !== "closed";
       event.poster &&= new URL(event.poster, url).href;
     } catch {
       event = { ...event, open: false, ended: false, interrupted: false };

@@ -51,6 +51,7 @@ Result<> check_addresses(EdgeFlags& flags) {
   const auto trackers = flags.link.resolve_trackers();
   if (!trackers) return fail("{}", trackers.error());
   flags.feeder.channel = flags.link.channel;
+  flags.options.title = percent_decoded(flags.link.title);
   flags.feeder.trackers = *trackers;
   if (flags.feeder.ticket.empty()) flags.feeder.ticket = flags.link.ticket;
   Address& listen = flags.options.listen;

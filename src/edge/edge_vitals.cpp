@@ -28,7 +28,7 @@ Vitals edge_vitals(const EdgeStatus& status) {
   }
   return {{{"edge_shards", "Shards, each with a thread and a UDP port.", status.shards.size()},
            {"edge_viewers", "Viewers in the shards' meshes.", report.audience.viewers},
-           {"edge_http_viewers", "Other viewers, by HTTP or WebSocket.", report.audience.http_viewers},
+           {"edge_http_viewers", "Other viewers, by HTTP.", report.audience.http_viewers},
            {"edge_playing_ratio", "The share of the meshes' viewers that have a picture.",
             report.audience.playing_share},
            {"edge_room_viewers", "How many more joiners the shards would admit now.",

@@ -56,12 +56,11 @@ class EdgeHost {
     };
     relay.on_stats = [&](const ViewerStats& stats) { tell_status(stats); };
     if (site_) site_->attach(relay);
-    relay.tunnels = [&, inner = relay.tunnels](Viewer& viewer) {
+    relay.wrap = [&](Viewer& viewer) {
       feeder_ = &viewer;
       coordinator_.emplace(host_now(), config_, viewer, registration_);
-      const std::shared_ptr<Node> tunnels = inner ? inner(viewer) : nullptr;
-      return std::make_unique<Feeder>(tunnels ? *tunnels : viewer, registration_,
-                                      [this, tunnels](Instant now, bool draining) { survey(now, draining); });
+      return std::make_unique<Feeder>(viewer, registration_,
+                                      [this](Instant now, bool draining) { survey(now, draining); });
     };
     return run_viewer(relay, feeder).and_then([&] {
       see_viewers_out();
@@ -82,6 +81,7 @@ class EdgeHost {
     for (ShardThread& shard : shards_) shard.update(plan.conditions);
     if (!site_) return;
     site_->set_stream_bandwidth(plan.stream_bandwidth);
+    site_->describe(options_.title, registration_.viewers());
     site_->set_route({plan.open_shards, tracking::urls_of(registration_.neighbors()), plan.base});
     if (stop_requested() && !std::exchange(drained_, true)) site_->drain();
   }

@@ -21,6 +21,7 @@ struct EdgeOptions {
   Address listen;  // Of the first shard.
   http::PublicPort web;
   std::string web_url;  // By default it is made of the public address.
+  std::string title;    // Of the event, for the watch page.
   // Optional. It is called once a second on the caller's thread, and must not block.
   std::function<void(const EdgeStatus&)> on_status;
 };

@@ -31,6 +31,8 @@ std::string option_in(std::string_view options, std::string_view prefix);
 // Any port, in a family that reaches all of these.
 Address any_address_for(const std::vector<Address>& trackers);
 
+std::string percent_decoded(std::string_view text);
+
 // Either kind of link, for one viewer.
 std::string with_ticket(std::string_view link, std::string_view ticket);
 

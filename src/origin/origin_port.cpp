@@ -25,23 +25,17 @@ OriginPort::OriginPort(Origin& origin, const OriginOptions& options, const Origi
       options_(options),
       budget_(std::make_shared<AnswerBudget>(config.uplink)),
       shared_port_(share_port(origin, config.event, options.own_tracker, budget_)),
-      tunnels_(shared_port_ ? std::make_unique<OriginTunnels>(*shared_port_, config.event.key.channel,
-                                                              *options.tunnels, config.uplink)
-                            : nullptr),
-      gateway_(tunnels_ ? static_cast<Node&>(*tunnels_) : origin, real_crypto(),
+      gateway_(shared_port_ ? static_cast<Node&>(*shared_port_) : origin, real_crypto(),
                shared_port_ ? kTrackerChannels : 2 * server_links(config.uplink), fresh_seed(),
                [this](Instant now, const Address& browser) {
                  return shared_port_ && shared_port_->counts_in(now, browser);
                }) {
   gateway_.set_budget(budget_);
-  if (!tunnels_) return;
-  tunnels_->on_request = std::bind_front(&Tracker::note_caller, tracker());
-  if (config.event.elected) tunnels_->stands_by = [&origin] { return !origin.ready(); };
 }
 
 void OriginPort::take_visits() {
-  if (!tunnels_) return;
-  for (const Address& visitor : options_.tunnels->take_visits()) budget_->note_visit(visitor);
+  if (!options_.take_visits) return;
+  for (const Address& visitor : options_.take_visits()) budget_->note_visit(visitor);
 }
 
 void OriginPort::review(Instant now, EventTime wall_clock, const OriginStats& stats) {
@@ -50,8 +44,7 @@ void OriginPort::review(Instant now, EventTime wall_clock, const OriginStats& st
   if (!shared_port_) return;
   tracker()->set_wall_clock(now, wall_clock);
   if (options_.on_own_tracker) options_.on_own_tracker(*tracker());
-  tunnels_->set_stream_rate(stats.stream_rate);
-  if (options_.on_tunnels) options_.on_tunnels(tunnels_->is_full());
+  if (options_.web_rate) origin_.set_aside(options_.web_rate());
 }
 
 void OriginPort::follow_revocations() {

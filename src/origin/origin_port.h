@@ -1,13 +1,13 @@
 #pragma once
 
+#include "base/guest.h"
 #include "edge/shared_port.h"
-#include "edge/websocket/origin_tunnels.h"
 #include "origin/run_origin.h"
 #include "protocol/webrtc/gateway.h"
 
 namespace mixcast {
 
-// All that shares the origin's UDP port: browsers' data channels, its own tracker, and WebSocket tunnels.
+// All that shares the origin's UDP port: browsers' data channels, and its own tracker.
 class OriginPort {
  public:
   // `origin` and `options` must outlive it.
@@ -31,7 +31,6 @@ class OriginPort {
   const OriginOptions& options_;
   std::shared_ptr<AnswerBudget> budget_;
   std::unique_ptr<SharedPort> shared_port_;
-  std::unique_ptr<OriginTunnels> tunnels_;
   rtc::Gateway gateway_;
 };
 

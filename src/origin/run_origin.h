@@ -10,8 +10,6 @@
 
 namespace mixcast {
 
-class TunnelMail;
-
 // Why input that has come may not be published yet.
 struct InputWait {
   Duration storing{};  // How long the disk takes for a commit, now.
@@ -28,8 +26,11 @@ struct OriginOptions {
   Path events;                      // Empty is nowhere.
   // Runs a tracker too, on the same port. This is that port as viewers reach it.
   std::optional<Address> own_tracker;
-  TunnelMail* tunnels = nullptr;  // Needed with `own_tracker`.
-  standby::Config standby;        // Without partners it is the only origin.
+  // Optional, for a web server on the same uplink: who has come to its page, and what its lasting streams
+  // take.
+  std::function<std::vector<Address>()> take_visits;
+  std::function<Rate()> web_rate;
+  standby::Config standby;  // Without partners it is the only origin.
   // Optional. They are called on the loop's thread, and must not block.
   std::function<void()> on_started;
   std::function<void(const Segment&)> on_published;
@@ -42,7 +43,6 @@ struct OriginOptions {
   std::function<void()> end_input;                         // After End, once no backlog waits.
   std::function<void(const standby::Status&)> on_standby;  // Just before on_stats.
   std::function<void(const Tracker&)> on_own_tracker;      // Just before on_stats.
-  std::function<void(bool full)> on_tunnels;               // Just before on_stats.
   std::function<void(const InputWait&)> on_input_wait;     // Just before on_stats.
   std::function<void(Tracker)> keep_own_tracker;           // At the very end.
   std::function<void(const OriginStats&)> on_stats;        // Once a second.

@@ -31,14 +31,15 @@ class ViewerHost {
         events_(events),
         mapper_(map_port(options.port_mapping, socket.local_address(), config.trackers)),
         viewer_(host_now(), real_crypto(), config, fresh_seed()),
-        tunnels_(options.tunnels ? options.tunnels(viewer_) : nullptr),
-        gateway_(tunnels_ ? *tunnels_ : viewer_, real_crypto(), most_channels(config), fresh_seed()),
+        wrapper_(options.wrap ? options.wrap(viewer_) : nullptr),
+        gateway_(wrapper_ ? *wrapper_ : viewer_, real_crypto(), most_channels(config), fresh_seed()),
         loop_(socket, gateway_, {.batches = true}),
         playout_(std::move(output), events, host_now() - config.startup),
         commands_(std::move(commands)),
         wish_(config.rung) {}
 
   Result<> run() {
+    if (options_.on_started) options_.on_started(viewer_);
     while (!viewer_.finished() || (!playout_.idle() && !stop_requested())) turn();
     report_stats();
     events_.drain();
@@ -109,7 +110,7 @@ class ViewerHost {
   EventLog& events_;
   std::unique_ptr<PortMapper> mapper_;
   Viewer viewer_;
-  std::unique_ptr<Node> tunnels_;
+  std::unique_ptr<Node> wrapper_;
   rtc::Gateway gateway_;
   Loop loop_;
   Playout playout_;

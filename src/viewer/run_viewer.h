@@ -17,9 +17,10 @@ struct ViewerOptions {
   Path output;  // "-" is stdout; empty is nowhere.
   Path events;  // Empty is nowhere.
   bool port_mapping = false;
-  // Optional. Makes the node through which a relay serves WebSockets, around its viewer.
-  std::function<std::unique_ptr<Node>(Viewer&)> tunnels;
+  // Optional. Makes a node around the viewer, which shares its port.
+  std::function<std::unique_ptr<Node>(Viewer&)> wrap;
   // Optional. They are called on the loop's thread, and must not block.
+  std::function<void(Viewer&)> on_started;
   std::function<void(const ViewerEvent&)> on_event;
   // With each segment that has been verified, and the one that ends the event.
   std::function<void(const HeldSegment&)> on_verified;

@@ -203,38 +203,5 @@ TEST(Downloads, TakeNoMoreThanTheirRate) {
   EXPECT_LE(drawn, kBurst + kRate.bytes_in(host_now() - began));
 }
 
-// Together they have sent more than the server reads in half a minute.
-TEST(WebSocket, OneThatHasGivenWayIsGoneWhateverItHasSent) {
-  struct Counted final : Receiver {
-    explicit Counted(std::atomic<int>& count) : open(count) { ++open; }
-    ~Counted() override { --open; }
-    void receive(Bytes) override {}
-    std::atomic<int>& open;
-  };
-  std::atomic<int> open = 0;
-  std::atomic<int> most = 0;
-  const Server server = *Server::start(Address::loopback(0), [&](const Request&) {
-    most = std::max(most.load(), open.load());
-    return Response{.socket = [&](auto) { return std::make_unique<Counted>(open); }};
-  });
-  const std::string upgrade =
-      "GET / HTTP/1.1\r\nHost: localhost\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
-      "Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n";
-  std::string flood;
-  for (int n = 0; n < 10'000; ++n) flood.append("\x82\x80\0\0\0\0", 6);
-
-  std::vector<Fd> clients;
-  for (std::uint32_t n = 0; n < Crowded::kPlaces + 60; ++n) {
-    const bool floods = n < Crowded::kPlaces;
-    const Fd& client = clients.emplace_back(ask(server, upgrade, floods ? 1 : n));
-    std::array<char, 4096> answer;
-    ASSERT_GT(recv(client.get(), answer.data(), answer.size(), 0), 0) << n;
-    if (floods) send(client.get(), flood.data(), flood.size(), MSG_DONTWAIT);
-  }
-  for (int n = 0; n < 100 && open > int{Crowded::kPlaces}; ++n) std::this_thread::sleep_for(100ms);
-  EXPECT_LE(open, Crowded::kPlaces);
-  EXPECT_LE(most, Crowded::kPlaces + 8);  // Not even for the length of a pause.
-}
-
 }  // namespace
 }  // namespace mixcast::http

@@ -5,7 +5,9 @@ import { createSocket } from "node:dgram";
 import { connect } from "node:net";
 
 const [name, json, ...sites] = process.argv.slice(2);
-const { origin, relay, viewer, ticket } = JSON.parse(json);
+const { origin, relay, viewer, ticket, channel, atEdge } = JSON.parse(json);
+// Where browsers come first.
+const [udpFront, tcpFront] = atEdge ? [[relay, 7000], [relay, 8080]] : [[origin, 7700], [origin, 7700]];
 const traffic = { sent: 0, got: 0, connections: 0 };
 const ignore = () => {};
 const hex = (text) => Buffer.from(text.replaceAll(" ", ""), "hex");
@@ -53,7 +55,7 @@ function keepSending(socket, bytes, everyMs) {
   socket.on("close", () => clearInterval(timer));
 }
 
-const get = (path, headers = "") => `GET ${path} HTTP/1.1\r\nHost: x\r\n${headers}\r\n`;
+const get = (path) => `GET ${path} HTTP/1.1\r\nHost: x\r\n\r\n`;
 const download = (socket) => keepSending(socket.resume(), get("/viewer.wasm").repeat(5), 1000);
 const dtlsRecord = (epoch, number, body) => Buffer.concat([hex("16 fefd"), bigEndian(epoch, 2), bigEndian(number, 6), counted(2, body)]);
 
@@ -81,7 +83,7 @@ const ATTACKS = {
       if (bytes[13] === 3) send(dtlsHello(bytes.subarray(28, 28 + bytes[27])));
       if (bytes[13] === 2) for (let at = 0; at < records.length; at += 28) send(records.subarray(at, at + 28));
     };
-    repeat(300, (site) => udp(site, [origin, 7700], answer, 1000)(dtlsHello(Buffer.alloc(0))));
+    repeat(300, (site) => udp(site, udpFront, answer, 1000)(dtlsHello(Buffer.alloc(0))));
     repeat(50, (site) => udp(site, [viewer, 7000], answer, 1000)(dtlsHello(Buffer.alloc(0))));
   },
   stun() {
@@ -91,9 +93,9 @@ const ATTACKS = {
       repeat(5000, (site) => senders[site](check));
     }
   },
-  idlers: () => hold(700, [origin, 7700], (socket) => keepSending(socket.resume(), get("/x"), 2000)),
+  idlers: () => hold(700, tcpFront, (socket) => keepSending(socket.resume(), get("/x"), 2000)),
   // Asks for the largest file again and again, and reads nothing.
-  hoarders: () => hold(700, [origin, 7700], (socket) => keepSending(socket.pause(), get("/viewer.wasm").repeat(30), 2000)),
+  hoarders: () => hold(700, tcpFront, (socket) => keepSending(socket.pause(), get("/viewer.wasm").repeat(30), 2000)),
   // Reads it, too. Each site has as many connections as a browser, or all of them together a full server's.
   downloaders: () => hold(6 * sites.length, [origin, 7700], download),
   crowd: () => hold(500, [origin, 7700], download),
@@ -104,15 +106,8 @@ const ATTACKS = {
   },
   // At the link between origins, begins a long TLS record and goes on with it a byte at a time.
   partners: () => hold(200, [origin, 7701], (socket) => (socket.resume().write(hex("16 0301 3000")), keepSending(socket, hex("00"), 1000))),
-  // Pings without reading the answers.
-  websockets() {
-    const upgrade = `Upgrade: websocket\r\nConnection: Upgrade\r\nSec-WebSocket-Version: 13\r\nSec-WebSocket-Key: ${"A".repeat(22)}==\r\n`;
-    const pings = hex("82 81 00000000 12".repeat(50));
-    hold(700, [relay, 8080], (socket) => {
-      socket.write(get("/socket", upgrade));
-      socket.once("data", () => keepSending(socket.pause(), pings, 500));
-    });
-  },
+  // Opens HTTP streams, and reads nothing.
+  streams: () => hold(700, [relay, 8080], (socket) => keepSending(socket.pause(), get(`/stream/${channel}?confined=1`), 500)),
   // Half of the callers send nothing, and half a byte now and then.
   rtmp() {
     repeat(250, (site) => {

@@ -22,7 +22,7 @@ function secondsPlayed(seconds, settings) {
   });
 }
 
-test("the demo plays while its audience is replaced", async () => {
+test("the demo plays while its audience is replaced and an edge is killed", async () => {
   const played = await secondsPlayed(12, {});
   assert.ok(played > 6, `${played} s`);
 });

@@ -7,7 +7,7 @@ import { until } from "./harness.mjs";
 import { recordEvents } from "./promises.mjs";
 
 export async function credentialFor(show, name, ...flags) {
-  const office = show.mixcast("edge-credential", name, "--key", join(show.data, "event.key"), ...flags);
+  const office = show.mixcast("edge-credential", name, "--key", show.key ?? join(show.data, "event.key"), ...flags);
   assert.equal(await office.exited, 0, office.err);
   return office.out.trim();
 }
@@ -94,3 +94,10 @@ export const flowing = (show, url, query) =>
     if (stream.refusal) throw new Error(stream.refusal.message);
     return until("video comes", () => stream.segments.length > 10 && stream);
   });
+
+export async function startShow(show, ...flags) {
+  await show.makeClip("clip.ts", 90);
+  const origin = recordEvents(show, "origin");
+  await show.broadcast("--input", "clip.ts", "--upload-kbps", 20000, "--events", origin.path, "--no-port-mapping", ...flags);
+  return origin;
+}

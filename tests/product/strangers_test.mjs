@@ -10,6 +10,7 @@ import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 
 import { hasWasm, openPage } from "./browser.mjs";
+import { credentialFor } from "./edges.mjs";
 import { MIXCAST, Show, sleep, until } from "./harness.mjs";
 import { Internet, isolate, skip } from "./internet.mjs";
 import { assertDurable, assertPromisesTo, recordEvents } from "./promises.mjs";
@@ -17,7 +18,8 @@ import { assertDurable, assertPromisesTo, recordEvents } from "./promises.mjs";
 if (!hasWasm) skip("the viewer for browsers is not built; `make` builds it");
 isolate();
 
-const ATTACKS = ["dtls", "stun", "idlers", "hoarders", "websockets", "rtmp", "srt"];
+const ATTACKS = ["dtls", "stun", "idlers", "hoarders", "streams", "rtmp", "srt"];
+const AT_EDGE = ["dtls", "stun", "idlers", "hoarders", "streams"]; // All at once, with an edge in the relay's place.
 const INSIDERS = ["links", "leads", "channels", "calls", "requests", "forgers"]; // insider.cpp has these, and attacks.mjs all others.
 // What an attack needs of the event.
 const NARROW = { uplinkKbps: 10_000 };
@@ -36,13 +38,13 @@ const isLive = (page) => until("the page plays", async () => (await page.getAttr
 
 // An event with a real encoder that is 40 ms away, a relay and native viewers.
 class Event {
-  static async open(show, { uplinkKbps, tickets = false, standby = false } = {}) {
+  static async open(show, { uplinkKbps, tickets = false, standby = false, edge = false } = {}) {
     const internet = new Internet(show, { roundTripMs: 40, loss: 0 });
     execSync("for net in 198.51.100 203.0.113; do ip route replace local $net.0/24 dev lo; done");
     execSync("ip route replace local 100.64.0.0/10 dev lo"); // For the forgers.
     const server = await internet.home({ nat: "none", uplinkKbps });
     await show.makeClip("clip.ts", 10);
-    const event = Object.assign(new Event(), { show, internet, tickets, studio: await internet.home(), record: recordEvents(show, "origin") });
+    const event = Object.assign(new Event(), { show, internet, tickets, edge, studio: await internet.home(), record: recordEvents(show, "origin") });
     const flags = ["--input", `rtmp://${server.ip}:1935`, "--input", `srt://${server.ip}:8890`, "--delay-ms", DELAY_MS];
     if (uplinkKbps) flags.push("--upload-kbps", uplinkKbps);
     if (tickets) flags.push("--tickets");
@@ -52,7 +54,8 @@ class Event {
     await event.reconnectEncoder("rtmp");
     show.enter = [];
     const relay = ["--listen", `${RELAY}:7000`, "--upload-kbps", 20_000, "--web", `${RELAY}:8080`];
-    event.relay = show.mixcast("relay", show.link, ...relay, ...(await event.#ticketFlags("--relay")));
+    if (edge) relay.push("--shards", 1, "--credential", await credentialFor(show, "edge"));
+    event.relay = show.mixcast(edge ? "edge" : "relay", show.link, ...relay, ...(await event.#ticketFlags("--relay")));
     event.viewers = await Promise.all(VIEWERS.map((ip) => event.join(ip)));
     await until("all play", () => event.viewers.every((viewer) => viewer.of("played").length > 30));
     return event;
@@ -155,7 +158,7 @@ async function assertTicketOpensPlaylist(show) {
 async function besiege(event, attacks, siteCount) {
   const { show } = event;
   const sites = addresses(siteCount);
-  const targets = JSON.stringify({ origin: show.origin, relay: RELAY, viewer: VIEWERS[0], ticket: event.tickets && (await show.ticket()) });
+  const targets = JSON.stringify({ origin: show.origin, relay: RELAY, viewer: VIEWERS[0], channel: event.channel, atEdge: event.edge, ticket: event.tickets && (await show.ticket()) });
   const attackers = [];
   const report = ({ out }) => JSON.parse(out.trim().split("\n").at(-1));
   const doneBy = (name) => report(attackers[attacks.indexOf(name)]).done;
@@ -186,10 +189,10 @@ async function besiege(event, attacks, siteCount) {
   return { traffic: attackers.map(report), liveAfterMs: fan.liveAfterMs };
 }
 
-function siege(attacks, siteCount) {
+function siege(attacks, siteCount, settings = {}) {
   return (t) =>
     Show.of(async (show) => {
-      const event = await Event.open(show, Object.assign({}, ...attacks.map((name) => SETTINGS[name])));
+      const event = await Event.open(show, Object.assign({}, settings, ...attacks.map((name) => SETTINGS[name])));
       const processes = Object.entries(event.processes).map(([name, pid]) => ({ name, pid, before: megabytes(pid, "VmRSS") }));
       const { traffic, liveAfterMs } = await besiege(event, attacks, siteCount);
       const growth = processes.map(({ name, pid, before }) => [name, Math.round(megabytes(pid, "VmHWM") - before)]);
@@ -211,10 +214,11 @@ function siege(attacks, siteCount) {
 
 if (process.env.SIEGE) {
   const all = new Set([...ATTACKS, ...INSIDERS, ...Object.keys(SETTINGS), "channels+dtls"]);
+  all.add("edge");
   for (const name of process.env.SIEGE === "all" ? all : process.env.SIEGE.split(" ")) {
     for (const sites of [1, 16]) {
       const todo = name === "channels+dtls" && sites === 16 && "a known issue, and so expected to fail";
-      test(`${name} from ${sites} of the strangers' addresses`, { todo }, siege(name.split("+"), sites));
+      test(`${name} from ${sites} of the strangers' addresses`, { todo }, name === "edge" ? siege(AT_EDGE, sites, { edge: true }) : siege(name.split("+"), sites));
     }
   }
 } else {

@@ -102,7 +102,7 @@ story("the page shows the last pictures, and never takes the end back", async (s
   await show.endEvent();
   await says(page, "#badge", /Ended/);
   assert.equal(await pictureAge(page), null);
-  assert.equal((await getJson(new URL(`${show.link.slice(-64)}/event.json`, show.page))).tunnel, "closed");
+  assert.equal((await getJson(new URL(`${show.link.slice(-64)}/event.json`, show.page))).open, false);
   await page.evaluate(() => {
     window.states = new Set();
     new MutationObserver(() => window.states.add(document.body.dataset.state)).observe(document.body, { attributes: true });

@@ -138,6 +138,16 @@ TEST_F(HttpStream, RefusesBeyondItsBandwidthNamesOtherEdgesAndServesThoseItHas) 
   EXPECT_EQ(open("", 3)->response.status, 200);
 }
 
+TEST_F(HttpStream, KeepsRoomForThoseWhoCannotReachTheMesh) {
+  site_.set_bandwidth({}, Rate::kbps(1500));
+  add({10});
+  EXPECT_EQ(open("", 1)->response.status, 503);
+  const auto confined = open("confined=1", 2);
+  EXPECT_THAT(confined->segments, ElementsAre(10));
+  EXPECT_GT(site_.stats(now_).lasting_rate, Rate::kbps(1000));
+  EXPECT_EQ(open("confined=1", 3)->response.status, 503);
+}
+
 TEST_F(HttpStream, ASiteThatHoldsMostStreamsGivesWay) {
   site_.set_bandwidth(Rate::kbps(2500));
   add({10});

@@ -1,6 +1,7 @@
 #include "edge/http/hls_site.h"
 
 #include "base/crypto/hex.h"
+#include "host/event_link.h"
 #include "protocol/ticket/jwt.h"
 
 namespace mixcast {
@@ -74,11 +75,9 @@ http::Response HlsSite::route(Instant host_time, EventTime now, const http::Requ
 
 http::Response HlsSite::open_session(EventTime now, const http::Request& request) {
   if (!entry_.issuer) return unavailable("this relay has not joined, or its own ticket is not a relay's");
-  const std::size_t option = request.query.find(kTicketOption);
-  if (option == std::string::npos) return refusal(Flaw::kMissing);
-  const std::string_view rest = std::string_view{request.query}.substr(option + kTicketOption.size());
-  const auto ticket =
-      ticket::read_ticket(real_crypto(), *entry_.issuer, channel_, rest.substr(0, rest.find('&')), now);
+  const std::string token = percent_decoded(option_in(request.query, kTicketOption));
+  if (token.empty()) return refusal(Flaw::kMissing);
+  const auto ticket = ticket::read_ticket(real_crypto(), *entry_.issuer, channel_, token, now);
   if (!ticket) return refusal(ticket.error());
 
   const auto same_seat = [&](const auto& entry) { return entry.second.ticket.seat == ticket->seat; };

@@ -3,14 +3,12 @@
 #include <future>
 #include <thread>
 
-#include "edge/http/door_socket.h"
 #include "edge/http/hls_site.h"
 #include "edge/http/net_site.h"
-#include "edge/websocket/relay_tunnels.h"
-#include "edge/websocket/tunnel_sockets.h"
-#include "platform/http/assets.h"
+#include "edge/http/page_site.h"
 #include "platform/os/stop.h"
 #include "platform/os/system.h"
+#include "protocol/mesh/viewer.h"
 
 namespace mixcast {
 
@@ -20,9 +18,8 @@ struct RelaySite::Site {
   static constexpr std::size_t kMaxPlayers = 100'000;
 
   Site(const ChannelId& id, DoorSocket socket)
-      : channel(id), hls(id, fresh_seed()), net(id), stream(id), doors(std::move(socket)) {
-    doors.add(stream.door());
-    doors.add(hls_door);
+      : channel(id), hls(id, fresh_seed()), net(id), page(id, std::move(socket)) {
+    page.doors().add(hls_door);
     hls.set_seat_check([this](const ticket::Ticket& ticket, const Address& opener, Instant until) {
       return hls_door.hold(host_now(), ticket, opener, until) != tracking::Door::Standing::kRefused;
     });
@@ -31,21 +28,17 @@ struct RelaySite::Site {
   ChannelId channel;
   HlsSite hls;
   NetSite net;
-  StreamSite stream;
   tracking::Door hls_door{real_crypto(), channel, true, fresh_seed()};
-  DoorSocket doors;
-  TunnelSockets sockets;
+  PageSite page;
+  StreamSite& stream = page.stream();
   std::map<Address, Instant> hls_players;  // By IP address, since HLS tells no two apart.
   std::mutex stats_mutex;
   StreamSite::Stats stats;
 
   http::Response respond(const http::Request& request) {
-    if (request.path == "/socket") return sockets.accept(request, {request.from.ip, request.from.port, true});
-    if (request.path.starts_with(StreamSite::kRoot)) return stream.respond(host_now(), wall_clock(), request);
     if (request.path.starts_with(NetSite::kRoot)) return net.respond(host_now(), request.path);
-    if (auto page = http::serve_compressed(request.path.size() <= 1 ? "index.html" : request.path.substr(1));
-        page.status == 200)
-      return page;
+    if (auto own = page.respond(request); own.status != 404 || request.path.starts_with(StreamSite::kRoot))
+      return own;
     http::Response response = hls.respond(host_now(), wall_clock(), request);
     if (response.status == 200 && hls_players.size() < kMaxPlayers)
       hls_players[{request.from.ip}] = host_now();
@@ -53,19 +46,18 @@ struct RelaySite::Site {
   }
 
   void set_event(const std::optional<EventState>& event) {
-    stream.set_event(event);
-    if (!event || !event->secrets) return;
-    hls_door.set_secrets(*event->secrets);
-    doors.exchange(host_now());
+    if (event && event->secrets) hls_door.set_secrets(*event->secrets);
+    page.set_event(event);
+    page.description()["open"] = event && !event->beacon.beacon.end;
+    page.description()["ended"] = event && event->beacon.beacon.end;
   }
 
   void tick(Instant now) {
-    doors.exchange(now);
-    stream.tick(now, wall_clock());
+    page.tick(now);
     std::erase_if(hls_players, [&](const auto& player) { return now - player.second > kPlayerGone; });
     const std::scoped_lock lock{stats_mutex};
     stats = stream.stats(now);
-    stats.viewers += sockets.size() + static_cast<int>(hls_players.size());
+    stats.viewers += static_cast<int>(hls_players.size());
   }
 };
 
@@ -86,10 +78,7 @@ RelaySite::RelaySite(std::shared_ptr<Site> site, http::Server server)
 }
 
 void RelaySite::attach(ViewerOptions& relay) {
-  relay.tunnels = [this](Viewer& viewer) {
-    relay_ = &viewer;
-    return std::make_unique<RelayTunnels>(viewer, site_->channel, site_->sockets.connect_mail(server_));
-  };
+  relay.on_started = [this](Viewer& viewer) { relay_ = &viewer; };
   relay.on_event = [this, also = relay.on_event](const ViewerEvent& event) {
     if (!std::holds_alternative<Decoded>(event))
       server_.post([site = site_, event] { site->hls.show(event); });
@@ -110,7 +99,13 @@ void RelaySite::set_stream_bandwidth(Rate bandwidth) {
 }
 
 void RelaySite::set_route(const StreamSite::Route& route) {
-  server_.post([site = site_, route] { site->stream.set_route(route); });
+  server_.post([site = site_, route] { site->page.set_route(route); });
+}
+
+void RelaySite::describe(const std::string& title, int viewers) {
+  server_.post([site = site_, title, viewers] {
+    site->page.description().update({{"title", title}, {"viewers", viewers}});
+  });
 }
 
 void RelaySite::drain() {

@@ -6,8 +6,7 @@
 
 namespace mixcast {
 
-// What a relay or an edge serves over TCP: the watch page, under /stream/, the HTTP stream, at /socket, a
-// WebSocket that is a tunnel, at /live.m3u8, HLS, and under /net/, the safety net.
+// What a relay or an edge serves over TCP: a PageSite, HLS at /live.m3u8, and the safety net under /net/.
 class RelaySite {
  public:
   static Result<RelaySite> open(const ChannelId& channel, const std::vector<Address>& trackers,
@@ -17,10 +16,12 @@ class RelaySite {
   void attach(ViewerOptions& relay);
   void set_stream_bandwidth(Rate bandwidth);
   void set_route(const StreamSite::Route& route);
+  // For event.json. `viewers` are those of the whole event.
+  void describe(const std::string& title, int viewers);
   void drain();
   // Has the relay report them. Call it on the relay's thread.
   void count_viewers_at_trackers();
-  // As of a moment ago. Its `viewers` include those of HLS and WebSockets.
+  // As of a moment ago. Its `viewers` include those of HLS.
   [[nodiscard]] StreamSite::Stats stats() const;
   [[nodiscard]] http::Load load() const { return server_.load(); }
   // After the event: serves on until HLS players have had its end, or a stop is requested.

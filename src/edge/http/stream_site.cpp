@@ -58,7 +58,8 @@ void StreamSite::set_route(Route route) {
   for (const auto& [id, client] : clients_) send(client, route_frame());
 }
 
-void StreamSite::set_bandwidth(Rate bandwidth) {
+void StreamSite::set_bandwidth(Rate bandwidth, Rate for_confined) {
+  for_confined_ = for_confined;
   bandwidth_ = bandwidth;
   backlogs_.set_rate(static_cast<double>(std::max(bandwidth, rungs_.cost(rungs_.choose({}))).bytes_in(1s)));
 }
@@ -106,6 +107,7 @@ http::Response StreamSite::respond(Instant now, EventTime wall_clock, const http
   }
   if (!backlogs_.allows(now, client->site) || !make_room(*client)) {
     ++stats_.refusals;
+    stats_.confined_refusals += client->confined;
     return full();
   }
   seed_ = crypto_->derive(seed_, "next stream");
@@ -122,8 +124,11 @@ http::Response StreamSite::respond(Instant now, EventTime wall_clock, const http
 StreamSite::Stats StreamSite::stats(Instant now) const {
   Stats stats = stats_;
   stats.streams = static_cast<int>(clients_.size());
-  for (const auto& [id, client] : clients_)
-    stats.viewers += !client.tracked && now - client.opened >= kJoining;
+  for (const auto& [id, client] : clients_) {
+    const bool stays = client.confined || now - client.opened >= kJoining;
+    stats.viewers += !client.tracked && stays;
+    if (stays) stats.lasting_rate.bits_per_second += rungs_.cost(client.rung).bits_per_second;
+  }
   return stats;
 }
 
@@ -146,7 +151,8 @@ tl::expected<StreamSite::Client, http::Response> StreamSite::read_request(
                 .wish = *wish,
                 .rung = rung,
                 .cursor = cursor,
-                .tracked = option_in(request.query, "tracked=") == "1"};
+                .tracked = option_in(request.query, "tracked=") == "1",
+                .confined = option_in(request.query, "confined=") == "1"};
 }
 
 tl::expected<stream::Rungs::Wish, http::Response> StreamSite::read_wish(const http::Request& request) const {
@@ -207,7 +213,7 @@ bool StreamSite::has_room_for(double kbps) const {
 // It frees the ticket's seat for this request.
 tl::expected<void, http::Response> StreamSite::check_ticket(Instant now, EventTime wall_clock,
                                                             const http::Request& request, Client& client) {
-  const std::string token = option_in(request.query, "ticket=");
+  const std::string token = percent_decoded(option_in(request.query, "ticket="));
   if (token.empty()) return Refusal{refusal(Flaw::kMissing)};
   if (!event_->secrets)
     return Refusal{refusal(503, "waiting", "this server has no relay's ticket of its own")};
@@ -233,6 +239,10 @@ tl::expected<void, http::Response> StreamSite::check_ticket(Instant now, EventTi
 // Nobody is thrown out for a newcomer, unless one site holds most of the streams.
 bool StreamSite::make_room(const Client& newcomer) {
   if (has_room_for(rungs_.cost(newcomer.rung).to_kbps())) return true;
+  if (newcomer.confined && for_confined_ > Rate{} &&
+      stats(newcomer.opened).lasting_rate.to_kbps() + rungs_.cost(newcomer.rung).to_kbps() <=
+          for_confined_.to_kbps())
+    return true;
   if (sites_.most_held() <= std::max(sites_.held_by(newcomer.site) + 1, clients_.size() / 2)) return false;
   dismiss(*sites_.next_to_go(), full());
   return true;

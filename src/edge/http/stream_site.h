@@ -27,7 +27,9 @@ class StreamSite {
     int streams = 0;
     int viewers = 0;  // Those of them that no tracker counts.
     std::uint64_t bytes_sent = 0;
-    std::uint64_t refusals = 0;  // For lack of room.
+    std::uint64_t refusals = 0;           // For lack of room.
+    std::uint64_t confined_refusals = 0;  // Of those, to clients that cannot reach the mesh.
+    Rate lasting_rate;                    // Of all but joiners.
   };
 
   explicit StreamSite(const ChannelId& channel, const Seed& seed = fresh_seed(),
@@ -37,7 +39,8 @@ class StreamSite {
   void set_event(const std::optional<EventState>& event);
   void set_route(Route route);
   // What all streams together may take. It turns newcomers away, and ends no stream.
-  void set_bandwidth(Rate bandwidth);
+  // Those who cannot reach the mesh are let in beyond that, while all lasting streams fit in `for_confined`.
+  void set_bandwidth(Rate bandwidth, Rate for_confined = {});
   void add(Instant now, const Body& body);
   // Call it every kTick.
   void tick(Instant now, EventTime wall_clock);
@@ -58,6 +61,7 @@ class StreamSite {
     std::optional<ticket::Ticket> ticket;  // Always with a holder.
     std::uint64_t seat = 0;
     bool tracked = false;
+    bool confined = false;
     std::weak_ptr<http::Stream> stream;
   };
   using ClientId = std::uint64_t;  // A secret of the client, with which it changes its rung.
@@ -97,6 +101,7 @@ class StreamSite {
   Route route_;
   std::size_t routed_ = 0;
   Rate bandwidth_;
+  Rate for_confined_;
   stream::Rungs rungs_;
   stream::Windows windows_;
   std::array<int, kMaxRungs + 1> streams_{};  // By rung.

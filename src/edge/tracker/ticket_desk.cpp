@@ -130,7 +130,7 @@ TicketDesk::Found TicketDesk::check(Instant now, EventTime wall_clock, const Add
   if (seat.holder != request.id && (taken || !take_handover(now, seat.handovers)))
     return tl::unexpected{Flaw::kInUse};
   // Ids can be shared too, and a pass outlasts a goodbye. So a holder may move, but not without end. Going
-  // back is free: a page falls back to the WebSocket and returns, and a phone to its carrier.
+  // back is free: a phone leaves its Wi-Fi, and returns to its carrier.
   const Address left = site_of({seat.address.ip});
   const Address site = site_of({from.ip});
   const bool moves = seat.holder == request.id && left != site;
@@ -159,9 +159,8 @@ void TicketDesk::vacate(Seats::iterator seat) {
 const ticket::SignedPass& TicketDesk::pass_for(Instant now, const Event& event, Seats::iterator found) {
   auto& [tag, seat] = *found;
   if (now - seat.signed_at >= ticket::kRenewal / 2) {
-    seat.pass = ticket::sign_pass(
-        crypto_, secrets_->passes(), seat.holder,
-        {tag, std::min(*event.time, event.latest_issue), *event.time + (seat.expires - now)});
+    seat.pass = ticket::sign_pass(crypto_, secrets_->passes(), seat.holder,
+                                  {tag, *event.time, *event.time + (seat.expires - now)});
     seat.signed_at = now;
   }
   return seat.pass;

@@ -7,7 +7,7 @@
 
 namespace mixcast::tracking {
 
-// Where a tracker, or a relay that stands in for one, checks tickets and issues passes.
+// Where a tracker checks tickets and issues passes.
 //
 // A ticket's *seat* belongs to the first viewer that shows it, until that one leaves or misses three
 // heartbeats. A pass cannot be called back, so a seat changes hands only a few times in a pass's life. A
@@ -19,8 +19,6 @@ class TicketDesk {
     std::optional<ticket::PublicKeys> keys;
     std::optional<EventTime> time;
     EventTime wall_clock;
-    // A relay dates no pass later than its own. A newer one would tell of trackers that may be down.
-    EventTime latest_issue = ticket::kForever;
   };
 
   struct Holding {

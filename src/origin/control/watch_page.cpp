@@ -2,25 +2,21 @@
 
 #include <fmt/format.h>
 
-#include <atomic>
 #include <ctime>
+#include <mutex>
 #include <nlohmann/json.hpp>
 
-#include "base/crypto/hex.h"
-#include "base/guest.h"
-#include "edge/websocket/tunnel_sockets.h"
-#include "platform/http/assets.h"
+#include "edge/http/page_site.h"
 #include "protocol/mesh/segments/layout.h"
 
 namespace mixcast {
 namespace {
 
-using nlohmann::json;
-
 // Everyone who comes early fetches it, over the origin's uplink.
 constexpr std::size_t kMaxPosterBytes = 300'000;
 // Of the uplink, for HTTP streams. The rest is the mesh's.
 constexpr double kStreamShare = 1.0 / 3;
+constexpr std::size_t kMaxWaitingVisits = 4096;
 // A show that began early and has been off the air for this long was a rehearsal.
 constexpr Duration kLongestBreak = 15min;
 
@@ -42,14 +38,12 @@ std::string query_of(const WatchPageOptions& options) {
 }
 
 // A page cannot look names up, so its link has the trackers' addresses.
-Result<std::string> fragment_for(const EventLink& event, const WatchPageOptions& options) {
-  return event.resolve_trackers(1min).map([&](const std::vector<Address>& trackers) {
-    EventLink numeric = event;
-    numeric.trackers.clear();
-    for (const Address& tracker : trackers) numeric.trackers.push_back(tracker.to_string());
-    const std::string link = numeric.to_string();
-    return link.substr(link.find("//") + 2) + query_of(options);
-  });
+std::string fragment_for(EventLink event, const std::vector<Address>& trackers,
+                         const WatchPageOptions& options) {
+  event.trackers.clear();
+  for (const Address& tracker : trackers) event.trackers.push_back(tracker.to_string());
+  const std::string link = event.to_string();
+  return link.substr(link.find("//") + 2) + query_of(options);
 }
 
 std::string url_of(const WatchPageOptions& options, const std::string& name, std::uint16_t port) {
@@ -57,6 +51,13 @@ std::string url_of(const WatchPageOptions& options, const std::string& name, std
   const std::string host =
       options.web.listen ? fmt::format("{}:{}", name.substr(0, name.rfind(':')), port) : name;
   return fmt::format("{}://{}/", options.web.certificate ? "https" : "http", host);
+}
+
+// Not every router lets a host reach its own public address.
+Result<DoorSocket> open_doors(const ChannelId& channel, std::vector<Address> trackers,
+                              const Address& mesh_port) {
+  trackers.front() = mesh_port.is_wildcard() ? Address::loopback(mesh_port.port) : mesh_port;
+  return DoorSocket::open(channel, trackers);
 }
 
 Result<http::Response> read_poster(const Path& path) {
@@ -80,109 +81,94 @@ Result<> check_poster(const Path& poster) {
 }
 
 struct WatchPage::Site {
-  const std::string folder;  // Only those who have the link know it.
+  PageSite page;
   const http::Response poster;
   const std::string starts_at;
-  StreamSite stream;
-  json event;
-  std::atomic<int> http_viewers = 0;
-  TunnelSockets sockets;
-  std::uint16_t last_guest = 0;
-  bool has_origin = true;
-  // The stream cannot see which tickets the tracker has in use, so each would serve a second viewer.
-  bool has_tickets = false;
-  bool tunnels_full = false;
   Instant on_air_at = kLongAgo;
+  std::mutex mutex;  // For the next two, which the origin's thread reads.
+  StreamSite::Stats stats;
+  std::vector<Address> visits;
 
   http::Response respond(const http::Request& request) {
-    if (request.path == "/socket" && has_origin) return sockets.accept(request, next_guest());
-    if (request.path.starts_with(StreamSite::kRoot)) return stream.respond(host_now(), wall_clock(), request);
-    if (request.path == folder + "poster") return poster;
-    if (request.path == folder + "event.json") {
-      sockets.note_visit(request);
-      return {.type = "application/json",
-              .body = event.dump(-1, ' ', false, json::error_handler_t::replace),
-              .cache = "public, max-age=1"};
+    if (request.path == page.folder() + "poster") return poster;
+    if (request.path == page.folder() + "event.json") {
+      const std::scoped_lock lock{mutex};
+      if (visits.size() < kMaxWaitingVisits) visits.push_back(request.from);
     }
-    // Only the watch page's files are built in compressed, and every browser that can run it takes gzip.
-    return http::serve_compressed(request.path.size() <= 1 ? "index.html" : request.path.substr(1));
+    return page.respond(request);
   }
 
   void note(const News& news) {
-    event["viewers"] = news.viewers;
     if (news.on_air) on_air_at = host_now();
     const bool begun = host_now() - on_air_at < kLongestBreak;
-    event["starts_at"] = begun ? "" : starts_at;
-    event["interrupted"] = begun && !news.on_air;
-    // Streams and tunnels have the same third of the uplink, so each takes no newcomer beside the other.
-    tunnels_full = news.tunnels_full;
-    const bool full = tunnels_full || stream.stats(host_now()).streams > 0;
-    event["tunnel"] = news.ended || news.closing ? "closed" : full ? "full" : "open";
-    if (news.next_is_on) event["tunnel"] = "full";
-    event["ended"] = news.ended && !news.next_is_on;
-    event["edges"] = news.edges;
-    stream.set_route({.edges = news.edges});
-    has_origin = !news.ended;
+    page.description().update({{"viewers", news.viewers},
+                               {"starts_at", begun ? "" : starts_at},
+                               {"interrupted", begun && !news.on_air},
+                               {"open", (!news.ended && !news.closing) || news.next_is_on},
+                               {"ended", news.ended && !news.next_is_on}});
+    page.set_route({.edges = news.edges});
   }
 
-  Address next_guest() {
-    while (++last_guest == 0 || sockets.has(guest_address(last_guest))) {
-    }
-    return guest_address(last_guest);
+  void tick(Instant now) {
+    page.tick(now);
+    const std::scoped_lock lock{mutex};
+    stats = page.stream().stats(now);
   }
 };
 
 Result<WatchPage> WatchPage::open(const WatchPageOptions& options, const Address& mesh_port,
                                   const EventLink& event) {
-  const auto fragment = fragment_for(event, options);
-  if (!fragment) return fail("{}", fragment.error());
+  const auto trackers = event.resolve_trackers(1min);
+  if (!trackers) return fail("{}", trackers.error());
+  auto doors = open_doors(event.channel, *trackers, mesh_port);
+  if (!doors) return fail("{}", doors.error());
   auto poster = read_poster(options.poster);
   if (!poster) return fail("{}", poster.error());
   // The next event's poster must not come from a browser's cache.
   const std::string poster_url = options.poster.empty() ? "" : fmt::format("poster?{}", std::time(nullptr));
   const std::shared_ptr<Site> site{new Site{
-      .folder = fmt::format("/{}/", to_hex(event.channel)),
-      .poster = std::move(*poster),
-      .starts_at = options.starts_at,
-      .stream = StreamSite{event.channel},
-      .event = {{"title", options.title}, {"fallbacks", options.fallbacks}, {"poster", poster_url}}}};
+      .page{event.channel, std::move(*doors)}, .poster = std::move(*poster), .starts_at = options.starts_at}};
+  site->page.description().update(
+      {{"title", options.title}, {"fallbacks", options.fallbacks}, {"poster", poster_url}});
   site->note({});
   return http::Server::start(options.web.listen.value_or(mesh_port), std::bind_front(&Site::respond, site),
                              {.is_public = true, .certificate = options.web.certificate})
       .map([&](http::Server server) {
-        std::string link = url_of(options, event.trackers.front(), server.address().port) + "#" + *fragment;
-        server.repeat(StreamSite::kTick, [site] {
-          site->stream.tick(host_now(), wall_clock());
-          site->http_viewers = site->stream.stats(host_now()).viewers;
-        });
+        std::string link = url_of(options, event.trackers.front(), server.address().port) + "#" +
+                           fragment_for(event, *trackers, options);
+        server.repeat(StreamSite::kTick, [site] { site->tick(host_now()); });
         return WatchPage{site, std::move(server), std::move(link)};
       });
 }
 
-TunnelMail& WatchPage::connect_mail() { return site_->sockets.connect_mail(server_); }
+std::vector<Address> WatchPage::take_visits() {
+  const std::scoped_lock lock{site_->mutex};
+  return std::exchange(site_->visits, {});
+}
 
 // The rest is for keyframes and repairs. Without a floor, nobody could join an event that is full.
 void WatchPage::share_uplink(Rate uplink, Rate used, bool is_assumed) {
   const Rate unused{uplink.bits_per_second - used.bits_per_second};
   // Held to a guess, the page would take seconds on a line that has room.
   if (!is_assumed) server_.limit_rate(std::max(unused * (2.0 / 3), uplink * 0.125));
-  server_.post([site = site_, most = std::min(unused * (2.0 / 3), uplink * kStreamShare)] {
-    site->stream.set_bandwidth(site->tunnels_full || site->has_tickets ? Rate{} : most);
+  server_.post([site = site_, spare = unused * (2.0 / 3), most = uplink * kStreamShare] {
+    site->page.stream().set_bandwidth(std::min(spare, most), most);
   });
 }
 
 void WatchPage::set_event(const std::optional<EventState>& event) {
-  server_.post([site = site_, event] {
-    site->stream.set_event(event);
-    if (event) site->has_tickets = event->beacon.beacon.tickets.has_value();
-  });
+  server_.post([site = site_, event] { site->page.set_event(event); });
 }
 
 void WatchPage::add(const Body& body) {
-  server_.post([site = site_, body] { site->stream.add(host_now(), body); });
+  server_.post([site = site_, body] { site->page.stream().add(host_now(), body); });
+  server_.ask_again();
 }
 
-int WatchPage::http_viewers() const { return site_->http_viewers; }
+StreamSite::Stats WatchPage::stream_stats() const {
+  const std::scoped_lock lock{site_->mutex};
+  return site_->stats;
+}
 
 void WatchPage::update(const News& news) {
   server_.post([site = site_, news] { site->note(news); });

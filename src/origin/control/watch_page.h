@@ -1,7 +1,6 @@
 #pragma once
 
 #include "edge/http/stream_site.h"
-#include "edge/websocket/tunnels.h"
 #include "host/event_link.h"
 #include "platform/http/server.h"
 #include "platform/os/system.h"
@@ -22,16 +21,15 @@ Result<> check_poster(const Path& poster);
 
 // Serves the page that makes a browser a viewer. The page is the same for every event: the link names the
 // event after its "#". Anyone can edit a link, so the page takes what it says about the event from
-// CHANNEL/event.json here. At /socket are the origin's tunnels, and under /stream/ is the HTTP stream.
+// CHANNEL/event.json here. Under /stream/ is the HTTP stream.
 class WatchPage {
  public:
   struct News {
     std::int64_t viewers = 0;
     bool on_air = false;
-    bool tunnels_full = false;
     bool closing = false;  // The event has ended, but viewers are still playing its last seconds.
     bool ended = false;
-    bool next_is_on = false;         // Since then, at another server. This one has no tunnels to it.
+    bool next_is_on = false;         // Since then, at another server.
     std::vector<std::string> edges;  // The URLs of some that have room.
   };
 
@@ -39,13 +37,13 @@ class WatchPage {
   static Result<WatchPage> open(const WatchPageOptions& options, const Address& mesh_port,
                                 const EventLink& event);
 
-  // For the origin's loop, which must end before this object moves or goes.
-  [[nodiscard]] TunnelMail& connect_mail();
+  // Who has asked for event.json since the last call.
+  [[nodiscard]] std::vector<Address> take_visits();
   void update(const News& news);
   void set_event(const std::optional<EventState>& event);
   void add(const Body& body);
-  // Of the HTTP stream, whom no tracker counts.
-  [[nodiscard]] int http_viewers() const;
+  // As of a moment ago.
+  [[nodiscard]] StreamSite::Stats stream_stats() const;
   // Holds the page's downloads and the HTTP streams to what the mesh, which now sends at `used`, can spare of
   // `uplink`.
   void share_uplink(Rate uplink, Rate used, bool is_assumed);

@@ -8,7 +8,7 @@
 
 namespace mixcast::http {
 
-// What waits to be written to one client, as a response's body or as a WebSocket's messages. Any of the
+// What waits to be written to one client, as a response's body. Any of the
 // server's threads may fill it.
 class ChunkQueue final : public Stream {
  public:

@@ -54,7 +54,7 @@ class Connection {
   Task sleep_until(Instant time);
   void ring() { bell_.cancel(); }
 
-  // From now on it carries a stream or a WebSocket, and so has a viewer behind it.
+  // From now on it carries a stream, and so has a viewer behind it.
   void make_lasting();
   void set_deadline(Instant deadline) { deadline_ = deadline; }
   void close();

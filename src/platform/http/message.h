@@ -35,13 +35,6 @@ class Stream {
   virtual void end() = 0;
 };
 
-// Takes a WebSocket's messages, and is destroyed when it closes.
-class Receiver {
- public:
-  virtual ~Receiver() = default;
-  virtual void receive(Bytes message) = 0;
-};
-
 // Bytes that many responses carry at once, so that slow readers cannot each make us hold a copy.
 struct SharedBody {
   std::string_view bytes;
@@ -60,8 +53,6 @@ struct Response {
   Duration hold{};
   // If set, it is given the body to write. That expires when the client is gone.
   std::function<void(std::weak_ptr<Stream>)> stream;
-  // If set, the request must be for a WebSocket. Each chunk is a binary message, and none may be long.
-  std::function<std::unique_ptr<Receiver>(std::weak_ptr<Stream>)> socket;
 };
 
 inline Response not_found() { return {.status = 404, .body = "not found\n"}; }

@@ -53,7 +53,7 @@ class Server {
 
   void post(std::function<void()> task);
   void repeat(Duration period, std::function<void()> task);
-  // What all sites together may draw, in answers and TLS handshakes. Streams and WebSockets are apart.
+  // What all sites together may draw, in answers and TLS handshakes. Streams are apart.
   void limit_rate(Rate rate);
   // After what has been posted: see Response::hold.
   void ask_again();

@@ -3,8 +3,8 @@
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/detached.hpp>
 
+#include "platform/http/chunk_queue.h"
 #include "platform/http/guard.h"
-#include "platform/http/websocket.h"
 
 namespace mixcast::http {
 namespace {
@@ -16,11 +16,6 @@ constexpr Duration kRequestLimit = 5s;
 constexpr Duration kResponseLimit = 20s;
 constexpr Duration kChunkLimit = 2s;
 constexpr Duration kSweepPeriod = 100ms;
-// A WebSocket that is so far behind is not listened to, so its client cannot pile up answers.
-constexpr std::size_t kMaxQueuedAnswers = 128;
-// A few dozen for each of 500 WebSockets.
-constexpr double kSocketMessagesPerSecond = 20'000;
-constexpr Duration kPauseAfterFlood = 200ms;
 
 constexpr Header kPrivateHeaders[] = {
     {"Cache-Control", "no-store"},
@@ -37,7 +32,7 @@ constexpr Header kPublicHeaders[] = {
     {"Access-Control-Allow-Origin", "*"},
     {"Cache-Control", "public, max-age=60"},
     {"Content-Security-Policy",
-     "default-src 'self'; script-src 'self' 'unsafe-inline' 'wasm-unsafe-eval'; connect-src * ws: wss:; "
+     "default-src 'self'; script-src 'self' 'unsafe-inline' 'wasm-unsafe-eval'; connect-src *; "
      "style-src 'self' 'unsafe-inline'; worker-src 'self' blob:; img-src 'self' data:; media-src * blob:"},
     {"Referrer-Policy", "same-origin"},
     {"X-Content-Type-Options", "nosniff"},
@@ -64,14 +59,11 @@ asio::awaitable<std::optional<RequestHead>> read_head(Connection& connection, st
 }  // namespace
 
 Worker::Worker(Service& service, int max_connections)
-    : service_(service),
-      places_(max_connections),
-      tls_handshakes_(kTlsHandshakesPerSecond),
-      messages_(kSocketMessagesPerSecond, 100ms) {
+    : service_(service), places_(max_connections), tls_handshakes_(kTlsHandshakesPerSecond) {
   sweep();
 }
 
-// Idle connections give way to anyone, since their clients just come again. A WebSocket or a stream has a
+// Idle connections give way to anyone, since their clients just come again. A stream has a
 // viewer behind it, and gives way only to a site that holds fewer.
 void Worker::adopt(tcp::socket socket, const Address& caller) {
   const Address site{caller.ip};
@@ -128,8 +120,7 @@ Task Worker::converse(std::shared_ptr<Connection> connection) {
   while (const auto head = co_await read_head(*connection, unread)) {
     const Response response = co_await respond_in_time(*connection, head->request);
     places_.touch(connection.get());
-    if (response.socket || response.stream) connection->make_lasting();
-    if (response.socket) co_return co_await serve_socket(connection, *head, response);
+    if (response.stream) connection->make_lasting();
     const bool more = head->keep_alive && !response.stream;
     const bool has_body = head->request.method != "HEAD";
     const std::string_view body = has_body ? body_of(response) : "";
@@ -193,27 +184,6 @@ Task Worker::serve_stream(std::shared_ptr<Connection> connection, const Response
     bytes_sent_ += chunk->size();
     connection->set_deadline(kNever);
   }
-}
-
-// A site that has had its share of messages is left waiting, so that its flood stays off our thread.
-Task Worker::serve_socket(std::shared_ptr<Connection> connection, const RequestHead& head,
-                          const Response& response) {
-  const auto answers = std::make_shared<ChunkQueue>(connection);
-  std::shared_ptr<Receiver> receiver;
-  WebSocketHooks hooks;
-  hooks.opened = [&] {
-    const std::scoped_lock lock{service_.turn};
-    receiver.reset(response.socket(answers).release(), [this](Receiver* closed) {
-      const std::scoped_lock closing{service_.turn};
-      delete closed;
-    });
-  };
-  hooks.received = [&](Bytes message) {
-    const std::scoped_lock lock{service_.turn};
-    if (answers->size() < kMaxQueuedAnswers) receiver->receive(std::move(message));
-    return messages_.take(steady_now(), {connection->caller().ip}) ? 0ms : kPauseAfterFlood;
-  };
-  co_await serve_websocket(*connection, head, *answers, hooks);
 }
 
 }  // namespace mixcast::http

@@ -44,8 +44,6 @@ class Worker {
   Response respond(Request request);
   Task write(Connection& connection, std::string head, std::string_view body);
   Task serve_stream(std::shared_ptr<Connection> connection, const Response& response, std::string head);
-  Task serve_socket(std::shared_ptr<Connection> connection, const RequestHead& head,
-                    const Response& response);
 
   Service& service_;
   FairTable<Connection*> places_;
@@ -53,7 +51,6 @@ class Worker {
   std::set<Connection*> held_;  // Their requests wait for a better answer.
   Pacer pacer_;
   FairRate tls_handshakes_;
-  FairRate messages_;
   std::atomic<std::uint64_t> bytes_sent_ = 0;
   std::atomic<double> busy_ = 0;
   Instant swept_ = steady_now();

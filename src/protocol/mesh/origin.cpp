@@ -54,6 +54,12 @@ void Origin::set_ladder(Instant now, const Ladder& ladder) {
   steer(now);
 }
 
+// The mesh keeps half, however an encoder's rate rises.
+void Origin::set_aside(Rate rate) {
+  mesh_share_ = std::max(1 - rate.to_kbps() / known_uplink_.to_kbps(), 0.5);
+  if (!has_ladder()) swarms_.front()->exchange().set_share(mesh_share_);
+}
+
 void Origin::add_swarm(Rung rung) {
   swarms_.push_back(
       std::make_unique<OriginSwarm>(channel_.in(rung), key_, table_, exchange_config_, seed_, on_signed_));
@@ -125,7 +131,7 @@ void Origin::steer(Instant now) {
   for (const auto& swarm : swarms_) total += weight(swarm);
   std::vector<Steering::Rendition> rungs;
   for (const auto& swarm : swarms_) {
-    swarm->exchange().set_share(weight(swarm) / total);
+    swarm->exchange().set_share(mesh_share_ * weight(swarm) / total);
     rungs.push_back({swarm->stream_rate(), egress().uplink.capacity() * (weight(swarm) / total),
                      swarm->live() && !is_audio(ladder_[rungs.size()]), swarm->rate_settled()});
   }

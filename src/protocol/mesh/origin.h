@@ -102,6 +102,8 @@ class Origin final : public Node {
     return std::ranges::any_of(swarms_, [](const auto& swarm) { return swarm->neighbors().size() > 0; });
   }
   [[nodiscard]] Instant neighbor_heard() const { return table_->heard; }
+  // So much of the uplink carries HTTP streams, and the mesh books only the rest.
+  void set_aside(Rate rate);
   void set_revoked_edges(std::vector<std::uint64_t> tags) { announcer_.set_revoked_edges(std::move(tags)); }
   [[nodiscard]] const Announcer& announcer() const { return announcer_; }
 
@@ -140,6 +142,7 @@ class Origin final : public Node {
   std::optional<EventTime> withheld_until_;
   Instant await_roots_until_ = kLongAgo;
   std::uint64_t published_ = 0;
+  double mesh_share_ = 1;
   Rate known_uplink_;  // As the organizer said, or was last warned.
 
   Instant next_tick_;

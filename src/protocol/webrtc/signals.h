@@ -24,9 +24,6 @@ constexpr bool is_signal(ByteView message) {
          message[0] <= static_cast<std::uint8_t>(Signal::kPong);
 }
 
-// The address under which a browser knows the relay at the other end of its WebSocket: 0.0.0.1:1.
-inline Address tunnel_end() { return Address::v4(1, 1); }
-
 struct Envelope {
   Address browser;
   ByteView text;
