@@ -14,9 +14,9 @@ endforeach()
 function(cores_of name result)
   set(cores 0)
   if(name MATCHES "^lab.ProcessMode.ASmallMesh|^product.(strangers|watch_page)$")
-    set(cores 12)  # A shaped mesh; seven attackers beside an event; three browsers that carry the stream.
+    set(cores 7)  # A shaped mesh; seven attackers beside an event; three browsers that carry the stream.
   elseif(name MATCHES "^system.*SharedUplink|^product.(relay|source_to_screen|safety_net)$")
-    set(cores 8)
+    set(cores 4)
   elseif(name IN_LIST browser_scripts OR name MATCHES "^(lab.(ProcessMode|Machines)|product.demo)")
     set(cores 3)
   elseif(name MATCHES "^(product|system)\\.")
