@@ -77,6 +77,11 @@ std::vector<fs::path> sources(const char* folder) {
   return paths;
 }
 
+std::string text_of(const fs::path& name) {
+  std::ifstream file{MIXCAST_SOURCE_DIR / name};
+  return {std::istreambuf_iterator{file}, {}};
+}
+
 std::vector<Line> lines_of_src() {
   std::vector<Line> lines;
   for (const fs::path& path : sources("src")) {
@@ -149,11 +154,20 @@ TEST(Tidy, NoFileHasSwollen) {
   }
 }
 
+TEST(Tidy, TheManualExplainsEveryAlert) {
+  const std::string rules = text_of("packaging/alerts.yml");
+  const std::string manual = text_of("docs/alerts.md");
+  const std::regex alert{R"(alert: (\w+))"};
+  int alerts = 0;
+  for (std::sregex_iterator each{rules.begin(), rules.end(), alert}, end; each != end; ++each, ++alerts)
+    EXPECT_NE(manual.find("| `" + each->str(1) + "` |"), std::string::npos) << each->str(1);
+  EXPECT_GT(alerts, 10);
+}
+
 // packaging/test-units tries this under a real systemd.
 TEST(Tidy, ThePackagesSettingsAreOnlyForRootAndTheServices) {
   const auto has = [](const std::string& name, const char* pattern) {
-    std::ifstream file{fs::path{MIXCAST_SOURCE_DIR} / "packaging" / name};
-    return std::regex_search(std::string{std::istreambuf_iterator{file}, {}}, std::regex{pattern});
+    return std::regex_search(text_of("packaging/" + name), std::regex{pattern});
   };
   EXPECT_TRUE(has("build-deb", "-Dm600 .*/etc/mixcast/mixcast.toml"));
   for (const std::string role : {"broadcast", "relay", "tracker"})
