@@ -59,6 +59,21 @@ function showFigures(status, now) {
   flag("disk", now.disk_lasts_s >= 0 && now.disk_lasts_s < 3600);
 }
 
+function showTable(id, rows) {
+  byId(id).replaceChildren(...rows.map((cells) => element("tr", ...cells.map((cell) => element("td", cell.toLocaleString("en"))))));
+  byId(id).closest("section").hidden = rows.length === 0;
+}
+
+function showDistribution({ rungs = [], edges = [], servers_kbps = 0, watched_kbps = 0 } = {}) {
+  const percent = (share) => `${Math.round(100 * share)}%`;
+  showTable("rungs", rungs.map((rung) => [rung.name, rate(rung.kbps), rung.viewers, rung.climbing, rung.lacking, rung.carriers, rung.open_to]));
+  showTable("edges", edges.map((edge) => [edge.name, edge.viewers, edge.http_viewers, edge.room, percent(edge.busy), rate(edge.sending_kbps)]));
+  show({
+    share: watched_kbps ? percent(servers_kbps / watched_kbps) : "–",
+    "share-note": watched_kbps ? `origin and edges send ${rate(servers_kbps)}, a CDN would ${rate(watched_kbps)}` : "",
+  });
+}
+
 // Secrets can be copied but are not shown: this page may be on a shared screen.
 function addressRow({ label, text, secret }) {
   const row = byId("address").content.cloneNode(true);
@@ -115,6 +130,7 @@ poll("status.json", 1000, (status) => {
   document.body.dataset.state = state;
   byId("next").hidden = !status?.offers_next;
   show({ badge: status?.badge ?? (state === "ended" ? "Ended" : "Offline") });
+  showDistribution(state === "ended" ? {} : status?.distribution);
   if (!status) return showNoAnswer(state);
   if (!byId("addresses").children.length) byId("addresses").append(...status.addresses.map(addressRow));
   byId("warnings").replaceChildren(

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <cmath>
+#include <utility>
 
 namespace mixcast {
 namespace {
@@ -40,7 +41,11 @@ std::string to_exposition(std::string_view role, const Vitals& vitals) {
   std::string text = expose(Metric{"build_info", "The role and version of this process.", 1},
                             fmt::format(R"({{role="{}",version="{}"}})", role, MIXCAST_VERSION));
   text += expose(Metric{"healthy", "1 if /healthz answers 200.", !vitals.ailment});
-  for (const Metric& metric : vitals.metrics) text += expose(metric);
+  std::string_view previous;
+  for (const Metric& metric : vitals.metrics) {
+    const bool is_first = std::exchange(previous, metric.name) != metric.name;
+    text += is_first ? expose(metric, metric.labels) : sample(metric.name, metric.labels, metric.value);
+  }
   for (const Histogram& histogram : vitals.histograms) text += expose(histogram);
   return text;
 }

@@ -12,6 +12,7 @@ struct Metric {
   std::string_view name;  // Without the "mixcast_". A counter's ends in "_total".
   std::string_view help;
   double value = 0;
+  std::string labels;  // Such as {rung="720p"}. Metrics of one name must stand together.
 
   Metric(std::string_view name, std::string_view help, auto value)
       : name(name), help(help), value(static_cast<double>(value)) {}

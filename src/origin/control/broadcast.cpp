@@ -8,6 +8,7 @@
 #include "origin/control/handouts.h"
 #include "origin/control/intake.h"
 #include "origin/control/stocktaker.h"
+#include "origin/status/distribution.h"
 #include "platform/net/udp_socket.h"
 #include "platform/os/stop.h"
 
@@ -161,6 +162,15 @@ class Director {
                   .edges = urls_of(tracker_->edges().neighbors_of(now, ""))});
     page_.share_uplink(options_.config.uplink, Rate::kbps(stock.sample.origin_kbps), options_.uplink_assumed);
     room_.update(verdict, stock.sample);
+    const auto event = tracker_->event_state(now);
+    const Distribution distribution{.level = event ? event->level : Level{},
+                                    .audience = stats.audience.value_or(tracker_->audience()),
+                                    .edges = tracker_->edges().reports(),
+                                    .origin_mesh = Rate::kbps(stock.sample.origin_kbps),
+                                    .origin_http_viewers = page_.http_viewers(),
+                                    .input = Rate::kbps(stock.sample.stream_kbps)};
+    room_.update(distribution);
+    stock.vitals.add({distribution.metrics()});
     disk_free_mb_ = stock.sample.disk_free_mb;
     // The badge waits for a complaint to last. A standby's health cannot, since people act on it.
     if (!stock.conditions.stands_by() || !stock.vitals.ailment || room_.end_requested())

@@ -6,6 +6,7 @@
 #include <ctime>
 #include <nlohmann/json.hpp>
 
+#include "origin/status/distribution.h"
 #include "platform/http/assets.h"
 #include "platform/os/system.h"
 #include "viewer/player/feed.h"
@@ -22,6 +23,14 @@ void append(json& list, json item, std::size_t limit) {
   item["time_s"] = std::time(nullptr);
   list.push_back(std::move(item));
   if (list.size() > limit) list.erase(0);
+}
+
+std::string who_may_have(const RungInfo& rung, const Level::Terms& terms) {
+  if (is_audio(rung)) return "those who ask for it, and hidden tabs";
+  if (!terms.live) return "nobody: its video has stopped";
+  if (terms.price >= Level::kUnaffordable) return "nobody: the audience has too little upload";
+  return terms.price > Rate{} ? fmt::format("uplinks from {:.1f} Mbit/s", terms.price.to_kbps() / 1000)
+                              : "everyone";
 }
 
 }  // namespace
@@ -115,6 +124,34 @@ void ControlRoom::update(const standby::Status& status) {
   for (const auto& partner : status.partners)
     shown["partners"].push_back({{"address", partner.address.to_string()}, {"state", partner.state}});
   server_.post([site = site_, shown = std::move(shown)] { site->status["standby"] = shown; });
+}
+
+void ControlRoom::update(const Distribution& distribution) {
+  const auto kbps = [](Rate rate) { return rate.bits_per_second / 1000; };
+  const Level& level = distribution.level;
+  json shown{{"servers_kbps", kbps(distribution.from_servers())},
+             {"watched_kbps", kbps(distribution.watched())},
+             {"rungs", json::array()},
+             {"edges", json::array()}};
+  for (std::size_t i = 0; i < level.ladder.size(); ++i) {
+    const RungCensus census = distribution.census(i);
+    shown["rungs"].push_back({{"name", level.ladder[i].name},
+                              {"kbps", kbps(level.rungs[i].rate)},
+                              {"viewers", census.viewers},
+                              {"carriers", census.carriers},
+                              {"lacking", census.lacking},
+                              {"climbing", census.climbing},
+                              {"open_to", who_may_have(level.ladder[i], level.rungs[i])}});
+  }
+  for (const tracking::EdgeReport& edge : distribution.edges) {
+    shown["edges"].push_back({{"name", edge.certificate.name},
+                              {"viewers", edge.audience.viewers},
+                              {"http_viewers", edge.audience.http_viewers},
+                              {"room", room_of(edge)},
+                              {"busy", edge.busy},
+                              {"sending_kbps", kbps(edge.sending)}});
+  }
+  server_.post([site = site_, shown = std::move(shown)] { site->status["distribution"] = shown; });
 }
 
 void ControlRoom::notice(std::string text) {

@@ -10,6 +10,8 @@
 
 namespace mixcast {
 
+struct Distribution;
+
 // Something for the organizer to copy.
 struct Handout {
   std::string label;
@@ -52,6 +54,7 @@ class ControlRoom {
 
   void update(Verdict verdict, Sample sample);
   void update(const standby::Status& status);
+  void update(const Distribution& distribution);
   void notice(std::string text);
   void preview(Segment segment);
 

@@ -1,0 +1,69 @@
+#include "origin/status/distribution.h"
+
+#include <numeric>
+
+namespace mixcast {
+namespace {
+
+double base_kbps(const Distribution& distribution) {
+  const Level& level = distribution.level;
+  return (level.rungs.empty() ? distribution.input : level[level.base()].rate).to_kbps();
+}
+
+}  // namespace
+
+int room_of(const tracking::EdgeReport& edge) {
+  return std::accumulate(edge.rooms.begin(), edge.rooms.end(), 0);
+}
+
+RungCensus Distribution::census(std::size_t index) const {
+  return index < audience.ladder.rungs.size() ? audience.ladder.rungs[index] : RungCensus{};
+}
+
+Rate Distribution::from_servers() const {
+  double kbps = origin_mesh.to_kbps() + origin_http_viewers * base_kbps(*this);
+  for (const tracking::EdgeReport& edge : edges) kbps += edge.sending.to_kbps();
+  return Rate::kbps(kbps);
+}
+
+Rate Distribution::watched() const {
+  const double at_base =
+      1.0 * origin_http_viewers + audience.http_viewers + (level.rungs.empty() ? audience.receiving : 0);
+  double kbps = at_base * base_kbps(*this);
+  for (std::size_t i = 0; i < level.rungs.size(); ++i)
+    kbps += census(i).viewers * level.rungs[i].rate.to_kbps();
+  return Rate::kbps(kbps);
+}
+
+std::vector<Metric> Distribution::metrics() const {
+  std::vector<Metric> all{
+      {"servers_sending_bytes_per_second", "What the origin and the edges send.", from_servers()},
+      {"audience_watched_bytes_per_second", "What a CDN alone would send to this audience.", watched()}};
+  const auto add = [&](std::string_view label, const std::string& value,
+                       std::initializer_list<Metric> metrics) {
+    for (const Metric& metric : metrics)
+      all.emplace_back(metric).labels = fmt::format("{{{}={:?}}}", label, value);
+  };
+  for (std::size_t i = 0; i < level.ladder.size(); ++i) {
+    const RungCensus rung = census(i);
+    add("rung", level.ladder[i].name,
+        {{"rung_viewers", "Viewers in the mesh who watch the rung.", rung.viewers},
+         {"rung_carriers", "Viewers who pass the rung on without watching it.", rung.carriers},
+         {"rung_lacking_viewers", "Viewers who find no supplier for one of the rung's lanes.", rung.lacking},
+         {"rung_climbing_viewers", "Viewers of the rung who may have a higher one, and want it.",
+          rung.climbing},
+         {"rung_bytes_per_second", "The rung's bitrate.", level.rungs[i].rate}});
+  }
+  for (const tracking::EdgeReport& edge : edges) {
+    add("edge", edge.certificate.name,
+        {{"listed_edge_viewers", "The edge's viewers, by mesh and HTTP.",
+          1.0 * edge.audience.viewers + edge.audience.http_viewers},
+         {"listed_edge_room_viewers", "How many more joiners the edge would admit.", room_of(edge)},
+         {"listed_edge_busy_ratio", "The share of a core that the edge's busiest shard takes.", edge.busy},
+         {"listed_edge_sending_bytes_per_second", "What the edge sends.", edge.sending}});
+  }
+  std::ranges::stable_sort(all, {}, &Metric::name);
+  return all;
+}
+
+}  // namespace mixcast
