@@ -116,7 +116,10 @@ TEST(HlsNumbers, AServerThatHasMissedChunksOrARestartAgreesAgain) {
       if (number >= 600) late.add(segment);
     }
     EXPECT_EQ(listed_by(hit.hls).back().sequence, listed_by(late.hls).back().sequence);
+    const auto placeholders =
+        std::erase_if(hit.seen, [](const auto& each) { return each.second.name.starts_with("missed"); });
     EXPECT_EQ(hit.seen.size(), 13 + 23) << "every chunk that it had was listed";
+    EXPECT_EQ(placeholders, restarts ? 0 : 3) << "an origin without its last mark leaps";
     EXPECT_TRUE(!restarts || listed_by(hit.hls) == listed_by(late.hls));
   }
 }

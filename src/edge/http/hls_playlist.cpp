@@ -1,5 +1,6 @@
 #include "edge/http/hls_playlist.h"
 
+#include "base/crypto/crypto.h"
 #include "media/chunker.h"
 
 namespace mixcast {
@@ -7,11 +8,24 @@ namespace {
 
 constexpr std::size_t kLeastListed = 8;
 constexpr int kLeastTargetsListed = 3;  // RFC 8216, 6.2.2.
+constexpr std::int64_t kMostPlaceholders = 32;
+
+std::string leading_tables(const std::string& media) {
+  ProgramTables tables;
+  std::string packets;
+  for (const TsPacket packet : ts_packets(bytes_of(media))) {
+    if (tables.is_table(packet)) packets.append(packet.bytes().begin(), packet.bytes().end());
+    tables.observe(packet);
+    if (tables.complete()) break;
+  }
+  return packets;
+}
 
 }  // namespace
 
 void HlsPlaylist::add(HlsChunk chunk) {
   set_target(target_duration_for(chunk.length));
+  fill_up_to(chunk.mark);
   chunks_.push_back(number(std::move(chunk)));
   slide();
 }
@@ -39,6 +53,20 @@ std::optional<std::string> HlsPlaylist::text() const {
 std::shared_ptr<const std::string> HlsPlaylist::media(std::string_view name) const {
   const auto found = std::ranges::find(chunks_, name, &Entry::name);
   return found == chunks_.end() ? nullptr : found->media;
+}
+
+void HlsPlaylist::fill_up_to(const ChunkMark& next) {
+  if (chunks_.empty() || next.sequence - chunks_.back().sequence - 1 > kMostPlaceholders) return;
+  // Only a new playlist can leap to the origin's discontinuity number.
+  if (next.discontinuities > chunks_.back().discontinuities + 1) return;
+  while (chunks_.back().sequence + 1 < next.sequence) {
+    Entry placeholder = chunks_.back();
+    placeholder.name = fmt::format("missed-{}.ts", ++placeholder.sequence);
+    placeholder.media = std::make_shared<std::string>(leading_tables(*placeholder.media));
+    placeholder.length = 1ms;
+    placeholder.after_break = false;
+    chunks_.push_back(std::move(placeholder));
+  }
 }
 
 // Its numbers are the origin's, as far as this playlist's own past allows.

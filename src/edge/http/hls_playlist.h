@@ -9,6 +9,8 @@
 
 namespace mixcast {
 
+inline constexpr std::string_view kHlsPlaylistName = "live.m3u8";
+
 struct HlsChunk {
   std::string name;
   ChunkMark mark;
@@ -19,8 +21,8 @@ struct HlsChunk {
 
 // A live media playlist (RFC 8216) that lists chunks under the origin's numbers.
 //
-// A playlist's numbers are consecutive. So where the origin's jump, after an outage or its restart, the new
-// chunks wait until they fill a playlist by themselves, and then replace the old ones.
+// A playlist's numbers are consecutive. So a chunk that this server has missed gets a placeholder, which has
+// only tables. After a far jump, the new chunks wait until they fill a playlist, and then replace the old.
 class HlsPlaylist {
  public:
   // The origin's. It never falls.
@@ -31,6 +33,9 @@ class HlsPlaylist {
   // Nothing until there is a chunk.
   [[nodiscard]] std::optional<std::string> text() const;
   [[nodiscard]] Duration listed_length() const { return length_of(first_listed_, end_listed_); }
+  [[nodiscard]] std::vector<HlsChunk> listed() const {
+    return {chunks_.begin() + first_listed_, chunks_.begin() + end_listed_};
+  }
   // Null if it is not kept.
   [[nodiscard]] std::shared_ptr<const std::string> media(std::string_view name) const;
 
@@ -41,6 +46,7 @@ class HlsPlaylist {
     bool after_break = false;
   };
 
+  void fill_up_to(const ChunkMark& next);
   [[nodiscard]] Entry number(HlsChunk chunk) const;
   void slide();
   [[nodiscard]] Duration length_of(std::size_t from, std::size_t to) const;
