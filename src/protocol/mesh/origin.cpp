@@ -107,8 +107,11 @@ std::optional<Dealing> Origin::publish(Instant now, const Segment& segment,
     dealing.chunk = mark;
     return dealing;
   }
-  for (std::size_t i = 0; i < std::min(versions.size(), swarms_.size()); ++i)
+  for (std::size_t i = 0; i < std::min(versions.size(), swarms_.size()); ++i) {
     swarms_[i]->publish(now, segment, with_mark(versions[i], mark), context);
+    // Its last segments may be cleared just as it retires, and must not wait for a next one.
+    if (next_knock_ != kNever) swarms_[i]->flush(now, context);
+  }
   return mark ? std::optional{Dealing{.chunk = mark}} : std::nullopt;
 }
 
