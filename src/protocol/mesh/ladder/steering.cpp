@@ -29,7 +29,7 @@ constexpr int kUnseenJoiners = 50;
 // Carriers are called at once, and let go at this share of the able a second.
 constexpr double kRelease = 0.01;
 // In one admission period a rung takes so many climbers, and so many more for each host that has it.
-constexpr double kLeastGrowth = 2;
+constexpr double kLeastGrowth = 16;
 constexpr double kGrowth = 1;
 // Shares of viewers that lack a lane. Churn alone keeps it above zero.
 constexpr double kShort = 0.06;
