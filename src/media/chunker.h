@@ -34,6 +34,8 @@ class Chunker {
   // A standby marks its copies too, and so can go on after a takeover. This gives it the acting origin's
   // numbers, from a mark that was put on a recent segment.
   void align(SegmentId id, const ChunkMark& mark);
+  // Before the first segment: an earlier run of this origin ended with that mark.
+  void resume(const ChunkMark& last) { marks_[0] = last; }
 
  private:
   // From one picture to the next.

@@ -3,6 +3,7 @@
 #include "host/event_log.h"
 #include "origin/archive/evidence.h"
 #include "origin/archive/old_formats.h"
+#include "origin/chunk_mark_file.h"
 #include "origin/origin_input.h"
 #include "origin/origin_port.h"
 #include "origin/recorder.h"
@@ -45,7 +46,9 @@ class OriginHost {
         loop_(socket, driver_ ? *partnership_ : port_.node(),
               {.send_threads = config.uplink > kOneCoreUplink ? 1 : 0,
                .puts_off_stop = [this] { return finishes_end(); }}),
-        recorder_(options, config, publisher_, std::move(archive), std::move(mark)) {}
+        recorder_(options, config, publisher_, std::move(archive), std::move(mark)) {
+    if (const auto last = chunk_mark_.read(wall_clock()); last && !driver_) origin().resume_chunks(*last);
+  }
 
   Result<> run() {
     if (options_.on_started) options_.on_started();
@@ -145,6 +148,7 @@ class OriginHost {
     while (const auto published = publisher_.poll_published()) {
       events_.set_ladder(publisher_.ladder());
       events_.published(published->segment, published->sha256, published->versions);
+      if (!driver_) chunk_mark_.note(published->segment);
       if (options_.on_published) options_.on_published(published->segment);
     }
     events_.flush();
@@ -268,6 +272,7 @@ class OriginHost {
   Partnership* partnership_;  // The publisher's.
   Loop loop_;
   Recorder recorder_;
+  ChunkMarkFile chunk_mark_{options_.data};
   SecondTicker ticker_;
 
   const Instant started_ = host_now();

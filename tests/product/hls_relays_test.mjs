@@ -10,7 +10,7 @@ function startRelay(show) {
   return async () => {
     const text = await (await fetch(`http://${site}/live.m3u8`)).text();
     const [sequence, discontinuities] = [...text.matchAll(/SEQUENCE:(\d+)/g)].map((match) => Number(match[1]));
-    return (text.match(/^\d+\.ts$/gm) ?? []).map((name, at) => `${name} ${sequence + at} ${discontinuities}`);
+    return (text.match(/^[\w-]+\.ts$/gm) ?? []).map((name, at) => `${name} ${sequence + at} ${discontinuities}`);
   };
 }
 
@@ -24,4 +24,21 @@ test("a relay that starts later numbers the chunks as the first does", () =>
     const chunk = await until("the second relay lists a chunk", async () => (await late())[0]);
     const [name] = chunk.split(" ");
     assert.equal(await until("the first lists it too", async () => (await early()).find((each) => each.startsWith(name))), chunk);
+  }));
+
+test("a lone origin that is killed and restarts goes on with the next number", () =>
+  Show.of(async (show) => {
+    await show.makeClip("clip.ts", 60);
+    const origin = await show.broadcast("--input", "clip.ts");
+    const relay = startRelay(show);
+    const before = await until("the relay lists three chunks", async () => (await relay())[2]);
+    await origin.stop("SIGKILL");
+    await show.broadcast("--input", "clip.ts");
+    const late = startRelay(show);
+    const listed = await until("a new relay and the first list a chunk under one number", async () => {
+      const [name, sequence] = (await late()).at(-1).split(" ");
+      const chunks = await relay();
+      return chunks.some((each) => each.startsWith(`${name} ${sequence} `)) && chunks;
+    });
+    assert.ok(listed.includes(before), "the playlist goes on, and is not replaced");
   }));

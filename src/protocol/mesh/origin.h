@@ -60,6 +60,8 @@ class Origin final : public Node {
   // In a ladder: the encoded PieceNotes for its partners, and one from a partner.
   [[nodiscard]] std::vector<Bytes> take_piece_notes();
   void handle_piece_note(Instant now, ByteView encoded);
+  // For a lone origin that restarts. HLS chunks are numbered on from there.
+  void resume_chunks(const ChunkMark& last) { chunker_.resume(last); }
   // For one that is elected. See Announcer.
   void appoint(Instant now, const Appointment& appointment) { announcer_.appoint(now, appointment); }
   void leap(Instant now) { announcer_.leap(now); }
