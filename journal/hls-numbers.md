@@ -15,7 +15,7 @@ The target duration grew from 1 to 2 after scene cuts. A timestamp that stepped 
 
 A standby runs the same `Chunker` on its copies, and corrects its numbers by the acting origin's marks. A lone origin that restarts knows no earlier mark, and counts from the clock.
 Its relays then replace their playlists, once the new chunks last three target durations. **That has a cost:** after a kill and restart, Chromium's HLS player stood still for 5.1 s,
-against 1.2 s when each relay counted for itself (real processes, one run each, on a busy machine). Storing the last mark in the archive would remove it.
+against 1.2 s when each relay counted for itself (real processes, one run each, on a busy machine). So it now keeps its last mark: see [hls-ladder.md](hls-ladder.md).
 
 ## The target duration
 

@@ -20,6 +20,7 @@ class Hls {
 
   // Nothing until there is a chunk.
   [[nodiscard]] std::optional<std::string> playlist() const { return playlist_.text(); }
+  [[nodiscard]] std::vector<HlsChunk> listed() const { return playlist_.listed(); }
   // How long the listed chunks play.
   [[nodiscard]] Duration listed_length() const { return playlist_.listed_length(); }
   // Null if it is not in the window.

@@ -9,7 +9,6 @@ namespace {
 
 using ticket::Flaw;
 
-constexpr std::string_view kPlaylist = "live.m3u8";
 constexpr std::string_view kTicketOption = "ticket=";
 // A player asks for the playlist at least once a chunk.
 constexpr Duration kIdle = 15s;
@@ -37,31 +36,35 @@ bool HlsSite::Session::follow(EventTime now, const Address& from) {
 }
 
 void HlsSite::show(const ViewerEvent& event) {
-  if (const auto* played = std::get_if<Played>(&event)) hls_.add(played->segment);
-  if (std::holds_alternative<Ended>(event)) hls_.end();
+  if (const auto* played = std::get_if<Played>(&event); played && played->rung == kWholeStream)
+    hls_.add(played->segment);
+  if (!std::holds_alternative<Ended>(event)) return;
+  hls_.end();
+  ladder_.end();
 }
 
 // A cache in front may keep only an open event's video.
 http::Response HlsSite::respond(Instant host_time, EventTime now, const http::Request& request) {
   http::Response response = route(host_time, now, request);
-  response.cache = !entry_.open || response.status != 200 ? "no-store"
-                   : request.path.ends_with(kPlaylist)    ? "public, max-age=1"
-                                                          : "public, max-age=60, immutable";
+  response.cache = !entry_.open || response.status != 200     ? "no-store"
+                   : request.path.ends_with(kHlsPlaylistName) ? "public, max-age=1"
+                                                              : "public, max-age=60, immutable";
   if (response.status == 200) last_served_ = host_time;
   return response;
 }
 
 Duration HlsSite::still_wanted(Instant host_time) const {
-  return host_time < last_served_ + kIdle ? hls_.listed_length() : Duration{};
+  return host_time < last_served_ + kIdle ? std::max(hls_.listed_length(), ladder_.listed_length())
+                                          : Duration{};
 }
 
 http::Response HlsSite::route(Instant host_time, EventTime now, const http::Request& request) {
   if (!request.path.starts_with('/')) return http::not_found();
   const std::string_view path = std::string_view{request.path}.substr(1);
   if (entry_.open) return serve(path);
-  if (path == kPlaylist && !checks_.take(host_time, request.from))
+  if (path == kHlsPlaylistName && !checks_.take(host_time, request.from))
     return {.status = 429, .body = "too many tickets at once\n"};
-  if (path == kPlaylist) return open_session(now, request);
+  if (path == kHlsPlaylistName) return open_session(now, request);
   const std::size_t slash = path.find('/');
   const auto session = sessions_.find(path.substr(0, slash));
   if (session == sessions_.end() || slash == std::string_view::npos) return refusal(Flaw::kMissing);
@@ -91,16 +94,16 @@ http::Response HlsSite::open_session(EventTime now, const http::Request& request
   seed_ = real_crypto().derive(seed_, "next");
   const Address site = site_of({request.from.ip});
   sessions_[folder] = {.ticket = *ticket, .opener = site, .site = site, .used = now};
-  return {.status = 302, .location = fmt::format("{}/{}", folder, kPlaylist)};
+  return {.status = 302, .location = fmt::format("{}/{}", folder, kHlsPlaylistName)};
 }
 
-http::Response HlsSite::serve(std::string_view name) const {
-  if (name == kPlaylist) {
-    const auto playlist = hls_.playlist();
+http::Response HlsSite::serve(std::string_view name) {
+  if (ladder_.is_on() ? ladder_.is_playlist(name) : name == kHlsPlaylistName) {
+    const auto playlist = ladder_.is_on() ? ladder_.playlist(name) : hls_.playlist();
     if (!playlist) return unavailable("no video yet");
     return {.type = "application/vnd.apple.mpegurl", .body = *playlist};
   }
-  const auto chunk = hls_.chunk(name);
+  const auto chunk = name.find('/') == std::string_view::npos ? hls_.chunk(name) : ladder_.chunk(name);
   if (chunk == nullptr) return http::not_found();
   return {.type = "video/mp2t", .shared_body = http::SharedBody{*chunk, chunk}};
 }

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "base/fair_share.h"
-#include "edge/http/hls.h"
+#include "edge/http/hls_ladder.h"
 #include "platform/http/message.h"
 #include "protocol/mesh/viewer_types.h"
 
@@ -17,6 +17,9 @@ class HlsSite {
   HlsSite(const ChannelId& channel, const Seed& seed) : channel_(channel), seed_(seed) {}
 
   void show(const ViewerEvent& event);
+  // A server plays only one rung, so a ladder comes as verified pieces.
+  void add(Instant now, const Body& piece) { ladder_.add(now, piece); }
+  void set_ladder(const Ladder& ladder) { ladder_.set_ladder(ladder); }
   // Until this is known, nobody is served.
   void set_entry(const EntryRule& entry) { entry_ = entry; }
   // `holds` claims a session's seat at the event's other servers until that time, and says whether it is
@@ -41,11 +44,12 @@ class HlsSite {
 
   [[nodiscard]] http::Response route(Instant host_time, EventTime now, const http::Request& request);
   [[nodiscard]] http::Response open_session(EventTime now, const http::Request& request);
-  [[nodiscard]] http::Response serve(std::string_view name) const;
+  [[nodiscard]] http::Response serve(std::string_view name);
 
   ChannelId channel_;
   Seed seed_;
   Hls hls_;
+  HlsLadder ladder_;
   Instant last_served_ = kLongAgo;
   EntryRule entry_;
   SeatCheck holds_;

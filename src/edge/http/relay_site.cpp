@@ -47,6 +47,7 @@ struct RelaySite::Site {
 
   void set_event(const std::optional<EventState>& event) {
     if (event && event->secrets) hls_door.set_secrets(*event->secrets);
+    if (event) hls.set_ladder(event->level.ladder);
     page.set_event(event);
     page.description()["open"] = event && !event->beacon.beacon.end;
     page.description()["ended"] = event && event->beacon.beacon.end;
@@ -123,6 +124,7 @@ void RelaySite::add(const Body& body) {
   server_.post([site = site_, body, event = relay_->trackers().event_state(host_now())] {
     site->set_event(event);
     site->stream.add(host_now(), body);
+    site->hls.add(host_now(), body);
     if (body.header().size != 0) site->net.add(host_now(), body, event ? event->secrets : std::nullopt);
   });
   server_.ask_again();

@@ -1,0 +1,59 @@
+#pragma once
+
+#include "base/ladder.h"
+#include "edge/http/hls.h"
+#include "edge/http/stream_window.h"
+#include "protocol/mesh/viewer_types.h"
+
+namespace mixcast {
+
+// A ladder as HLS. All rungs are cut at the origin's marks, so their chunks have the same names and numbers.
+//
+//   live.m3u8          the master playlist
+//   RUNG/FILE          that rung's media playlist and chunks, with all audio
+//   RUNG/PID/FILE      the same with one track
+class HlsLadder {
+ public:
+  void set_ladder(const Ladder& ladder) { ladder_ = ladder; }
+  // Each verified piece, in any order.
+  void add(Instant now, const Body& piece);
+  void end();
+
+  // Whether the newest video is a ladder's.
+  [[nodiscard]] bool is_on() const { return is_on_; }
+  [[nodiscard]] bool is_playlist(std::string_view path) const;
+  // Nothing until it has a chunk.
+  [[nodiscard]] std::optional<std::string> playlist(std::string_view path);
+  // Null if it is not in the window.
+  [[nodiscard]] std::shared_ptr<const std::string> chunk(std::string_view path);
+  [[nodiscard]] Duration listed_length() const;
+
+ private:
+  struct Rendition {
+    stream::Window window;
+    std::deque<Segment> waiting;
+    Hls hls;
+  };
+
+  void unpack(Instant now, const Body& piece, Rendition& rung);
+  void advance(Rendition& rung);
+  // Null if the path is in no rung's folder.
+  [[nodiscard]] const Hls* rung_at(std::string_view path) const;
+  [[nodiscard]] std::optional<std::string> master();
+  [[nodiscard]] std::shared_ptr<const std::string> track_of(const std::shared_ptr<const std::string>& chunk,
+                                                            std::string_view folder);
+
+  Ladder ladder_;
+  bool is_on_ = false;
+  EventTime newest_;
+  std::map<Rung, Rendition> rungs_;
+  // Of the latest switch points. An empty version carries no mark, so its rung takes another's.
+  std::map<SegmentId, std::optional<ChunkMark>> marks_;
+  std::optional<std::string> master_;  // Until the next chunk.
+  // By chunk and PID.
+  std::map<std::weak_ptr<const std::string>, std::map<int, std::shared_ptr<const std::string>>,
+           std::owner_less<>>
+      tracks_;
+};
+
+}  // namespace mixcast

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "edge/http/hls_playlist.h"
+
+namespace mixcast {
+
+struct HlsVariant {
+  std::string folder;
+  std::vector<HlsChunk> chunks;  // Those that its playlist lists. Not empty.
+};
+
+// A master playlist (RFC 8216, 4.3.4) of these variants, which have the same audio. With several audio
+// tracks, each track is a rendition of its own, in FOLDER/PID/. Nothing if no variant has video.
+[[nodiscard]] std::optional<std::string> master_playlist(const std::vector<HlsVariant>& variants);
+
+// The chunk with just that track, in its PMT too. Empty if it has no such track.
+[[nodiscard]] std::string only_track(const std::string& chunk, int pid);
+
+}  // namespace mixcast

@@ -1,0 +1,70 @@
+#include "edge/http/hls_ladder.h"
+
+#include <gmock/gmock.h>
+
+#include "edge/http/hls_master.h"
+#include "media/ladder_splitter.h"
+#include "protocol/mesh/segments/layout.h"
+#include "tests/support/coded_ladder.h"
+#include "tests/support/marked_hls.h"
+#include "tests/support/packets.h"
+
+namespace mixcast::testing {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::Not;
+
+Body piece_of(Rung rung, Segment segment) {
+  const PieceIndex index{segment.id, {{segment.media.size()}}};
+  segment.media.resize(segment.size = segment.media.size() + PieceIndex::bytes_for(1));
+  index.write(segment.media);
+  const EventKey key = real_crypto().event_key({1});
+  return Body::sign(
+      Channel{real_crypto(), key.channel}.in(rung), key,
+      {.id = segment.id, .size = static_cast<std::uint16_t>(segment.size), .keyframe = segment.keyframe},
+      segment, {});
+}
+
+TEST(HlsLadder, ARungWhoseVersionOfASwitchPointIsEmptyIsCutThereToo) {
+  HlsLadder hls;
+  hls.set_ladder({{"high"}, {"low"}});
+  for (std::uint32_t id = 2; id < 12; ++id) {
+    Segment segment{.id = id, .born = EventTime{id * 500ms}, .keyframe = id % 2 == 0};
+    if (!segment.keyframe) segment.media = frame(1, true);
+    hls.add({}, piece_of(2, segment));
+    segment.media = frame(2, segment.keyframe);
+    if (segment.keyframe) append_chunk_mark(segment.media, {.sequence = id / 2, .previous_ms = 1000});
+    hls.add({}, piece_of(1, segment));
+  }
+  EXPECT_THAT(hls.playlist("low/live.m3u8").value_or(""), HasSubstr("#EXTINF:1.000,\n8.ts"));
+  EXPECT_EQ(hls.playlist("low/live.m3u8"), hls.playlist("high/live.m3u8"));
+  for (const char* path :
+       {"8.ts", "none/8.ts", "low/9.ts", "low//8.ts", "low/x/8.ts", "low/99999999999/8.ts"})
+    EXPECT_EQ(hls.chunk(path), nullptr) << path;
+}
+
+std::string version_of(const Bytes& ladder, Rung rung) {
+  RungFilter filter;
+  Bytes out;
+  for (const TsPacket packet : ts_packets(ladder)) {
+    filter.observe(packet);
+    filter.filter(packet, rung, out);
+  }
+  return {out.begin(), out.end()};
+}
+
+TEST(HlsLadder, TheMasterPlaylistTellsUnnamedTracksApartAndFindsCaptions) {
+  const HlsChunk chunk{.length = 4s};
+  *chunk.media = version_of(encode_ladder(), 2);
+  const auto master = [&] { return master_playlist({{"mid", {chunk}}}).value_or(""); };
+  EXPECT_THAT(master(), HasSubstr(R"(NAME="Track 2",DEFAULT=NO,AUTOSELECT=NO,URI="mid/260/live.m3u8")"));
+  EXPECT_THAT(master(), HasSubstr(R"(RESOLUTION=170x96,CODECS="avc1.64000b,mp4a.40.2",AUDIO="audio")"));
+  EXPECT_THAT(master(), Not(HasSubstr("CAPTIONS")));
+  // Over the text in x264's own SEI message.
+  chunk.media->replace(chunk.media->find("x264 - c"), 8, std::string{"\xb5\0\x31GA94\3", 8});
+  EXPECT_THAT(master(), HasSubstr("CLOSED-CAPTIONS=\"cc\"\nmid/256/live.m3u8"));
+}
+
+}  // namespace
+}  // namespace mixcast::testing
