@@ -13,7 +13,7 @@ fetch("title").then(async (response) => screen.describe({ title: decodeURICompon
 let told = "auto";
 screen.onUpdate = () => {
   const rung = screen.player.wish.name || "auto";
-  if (told !== (told = rung)) fetch("wish", { method: "POST", body: JSON.stringify({ rung }) }).catch(() => (told = null));
+  if (told !== (told = rung)) fetch(`wish?rung=${rung}`, { method: "POST" }).catch(() => (told = null));
 };
 // After the end the program exits.
 let last = {};

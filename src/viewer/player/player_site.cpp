@@ -1,5 +1,7 @@
 #include "viewer/player/player_site.h"
 
+#include <mutex>
+
 #include "platform/http/assets.h"
 #include "platform/os/system.h"
 #include "viewer/player/showing.h"
@@ -24,14 +26,33 @@ http::Response respond(const std::shared_ptr<Showing>& showing, const http::Requ
 
 }  // namespace
 
+struct PlayerSite::Choice {
+  std::mutex mutex;
+  std::optional<std::string> name;
+
+  // To POST /wish?rung=NAME.
+  http::Response respond(const Ladder& ladder, std::string_view query) {
+    constexpr std::string_view kOption = "rung=";
+    const std::string_view asked = query.starts_with(kOption) ? query.substr(kOption.size()) : "";
+    if (asked != "auto" && !find_rung(ladder, asked))
+      return {.status = 400, .body = "the event has no such rung\n"};
+    const std::scoped_lock lock{mutex};
+    name = asked == "auto" ? "" : asked;
+    return {};
+  }
+};
+
 Result<PlayerSite> PlayerSite::open(const Address& address, std::optional<Rate> max_upload,
                                     std::string title) {
   const auto showing = std::make_shared<Showing>(max_upload);
-  const auto handler = [showing, title = std::move(title)](const http::Request& request) {
+  const auto choice = std::make_shared<Choice>();
+  const auto handler = [showing, choice, title = std::move(title)](const http::Request& request) {
+    if (request.path == "/wish" && request.method == "POST")
+      return choice->respond(showing->ladder(), request.query);
     return request.path == "/title" ? http::Response{.body = title} : respond(showing, request);
   };
   return http::Server::start(address, handler).map([&](http::Server server) {
-    return PlayerSite{showing, std::move(server)};
+    return PlayerSite{showing, choice, std::move(server)};
   });
 }
 
@@ -45,6 +66,15 @@ void PlayerSite::show(ViewerEvent event) {
 
 void PlayerSite::update(Instant now, const ViewerStats& stats) {
   server_.post([showing = showing_, now, stats] { showing->update(now, stats); });
+}
+
+void PlayerSite::set_ladder(const Ladder& ladder) {
+  server_.post([showing = showing_, ladder] { showing->set_ladder(ladder); });
+}
+
+std::optional<std::string> PlayerSite::take_choice() {
+  const std::scoped_lock lock{choice_->mutex};
+  return std::exchange(choice_->name, std::nullopt);
 }
 
 std::string PlayerSite::page_url() const { return fmt::format("http://{}/", server_.address().to_string()); }

@@ -16,15 +16,20 @@ class PlayerSite {
 
   void show(ViewerEvent event);
   void update(Instant now, const ViewerStats& stats);
+  void set_ladder(const Ladder& ladder);
+  // The rung that the page's menu has chosen since the last call. Empty stands for "auto".
+  [[nodiscard]] std::optional<std::string> take_choice();
 
   [[nodiscard]] std::string page_url() const;
   [[nodiscard]] std::string stream_url() const;
 
  private:
-  PlayerSite(std::shared_ptr<Showing> showing, http::Server server)
-      : showing_(std::move(showing)), server_(std::move(server)) {}
+  struct Choice;
+  PlayerSite(std::shared_ptr<Showing> showing, std::shared_ptr<Choice> choice, http::Server server)
+      : showing_(std::move(showing)), choice_(std::move(choice)), server_(std::move(server)) {}
 
   std::shared_ptr<Showing> showing_;
+  std::shared_ptr<Choice> choice_;
   http::Server server_;
 };
 

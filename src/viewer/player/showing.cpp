@@ -40,7 +40,8 @@ void Showing::note(Instant now, ViewerEvent event) {
     event = Skipped{played->segment.id, played->segment.id};
   progress_.note(now, event);
   if (auto* played = std::get_if<Played>(&event)) {
-    rung_ = played->rung;
+    if (std::exchange(rung_, played->rung) != played->rung) counters_.note_switch();
+    counters_.renumber(played->segment.media);
     feed_.play(now, played->age, std::move(played->segment), {rung_, rung_name() == kAudioRungName});
   }
   if (std::holds_alternative<Ended>(event)) feed_.end();

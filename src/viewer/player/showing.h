@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/rate_meter.h"
+#include "media/counter_joiner.h"
 #include "viewer/player/feed.h"
 #include "viewer/player/progress.h"
 
@@ -21,6 +22,7 @@ class Showing {
   // About once a second.
   void update(Instant now, const ViewerStats& stats);
 
+  [[nodiscard]] const Ladder& ladder() const { return ladder_; }
   [[nodiscard]] PlayerFeed& feed() { return feed_; }
   [[nodiscard]] bool ended(Instant now) const { return progress_.state(now) == Progress::State::kEnded; }
   [[nodiscard]] std::string status_json(Instant now) const;
@@ -31,6 +33,7 @@ class Showing {
   std::optional<Rate> max_upload_;
   Ladder ladder_;
   Rung rung_ = kWholeStream;  // Of the last played segment.
+  CounterJoiner counters_;
   PlayerFeed feed_;
   Progress progress_;
   ViewerStats stats_;
