@@ -29,7 +29,7 @@ Bytes stream_of(const Disk& disk, const EditList& list,
   };
   for (std::size_t at = 0; at <= list.clips.size(); ++at) {
     for (const Fill& fill : std::ranges::equal_range(list.fills, at, {}, &Fill::before_clip))
-      add(stretches[fill.stretch - 1][fill.clip.segment - 1], fill.clip);
+      add(stretches[fill.clip.stretch - 1][fill.clip.segment - 1], fill.clip);
     if (at < list.clips.size()) add(disk.segments.at(list.clips[at].segment), list.clips[at]);
   }
   return stream;

@@ -10,4 +10,8 @@ inline constexpr Duration kMostSkew = 8s;
 // Two origins usually date one moment less differently than this.
 inline constexpr Duration kUsualSkew = 100ms;
 
+// The id in the PAT of a stream that was made here from RTMP. Its timestamps may count from the start of one
+// connection, and so prove nothing about another server's.
+inline constexpr std::uint16_t kRemuxedStreamId = 0x6d78;
+
 }  // namespace mixcast

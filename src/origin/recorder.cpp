@@ -1,5 +1,7 @@
 #include "origin/recorder.h"
 
+#include "origin/archive/rung_names.h"
+
 namespace mixcast {
 namespace {
 
@@ -20,7 +22,9 @@ Recorder::Recorder(const OriginOptions& options, const OriginConfig& config, Pub
       last_term_(config.event.last_term),
       publisher_(publisher),
       lone_past_(config.event.elected ? std::nullopt : std::optional{lone_past(options.data, archive, mark)}),
-      archive_(std::move(archive), std::move(mark)) {}
+      archive_(std::move(archive), std::move(mark)) {
+  note_rung_names(options.data, wall_clock(), config.rung_names).or_else(warn);
+}
 
 void Recorder::store(Segment segment) {
   if (lone_past_ && linked_run_ != announcer().first_segment()) link_to_past(segment);

@@ -1,7 +1,8 @@
 #pragma once
 
-#include "origin/export/seams.h"
+#include "origin/archive/edit_list.h"
 #include "origin/failover/reserve.h"
+#include "origin/join/stitcher.h"
 #include "tests/support/footage.h"
 
 namespace mixcast::testing {
@@ -55,24 +56,24 @@ class Servers {
     for (const std::vector<Segment>& spare : spares_) editor.add_kept(spare, false);
     for (const Segment& segment : published_) editor.add(segment);
     const EditList list = editor.finish();
-    const auto read = [&](const Fill& fill) {
-      const std::vector<Segment>& log = fill.stretch == 0 ? published_ : spares_[fill.stretch - 1];
-      return cut_out(*std::ranges::lower_bound(log, fill.clip.segment, {}, &Segment::id), fill.clip);
+    const auto read = [&](const Clip& clip) {
+      const std::vector<Segment>& log = clip.stretch == 0 ? published_ : spares_[clip.stretch - 1];
+      return cut_out(*std::ranges::lower_bound(log, clip.segment, {}, &Segment::id), clip);
     };
     Export result;
-    Seams seams{list.seams, read,
-                [&](const Segment& clip) {
-                  result.stream.insert(result.stream.end(), clip.media.begin(), clip.media.end());
-                  return Result<>{};
-                },
-                stamps};
+    joiner::Stitcher stitcher{stamps, read, [&](const Segment& clip) {
+                                result.stream.insert(result.stream.end(), clip.media.begin(),
+                                                     clip.media.end());
+                                return Result<>{};
+                              }};
     for (std::size_t at = 0; at <= list.clips.size(); ++at) {
       for (const Fill& fill : std::ranges::equal_range(list.fills, at, {}, &Fill::before_clip))
-        std::ignore = seams.add(read(fill));
-      std::ignore = at < list.clips.size() ? seams.add(read({.clip = list.clips[at]})) : seams.finish();
+        std::ignore = stitcher.add(fill.clip, read(fill.clip));
+      std::ignore =
+          at < list.clips.size() ? stitcher.add(list.clips[at], read(list.clips[at])) : stitcher.finish();
     }
-    result.named = !list.guesses.empty() || !list.holes.empty() || !list.input_gaps.empty() ||
-                   !seams.stitcher().unproved().empty() || !seams.stitcher().losses().empty();
+    result.named = !list.guesses.empty() || !list.input_gaps.empty() || !stitcher.unproved().empty() ||
+                   !stitcher.losses().empty();
     return result;
   }
 

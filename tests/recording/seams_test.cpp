@@ -2,7 +2,6 @@
 
 #include "origin/archive/archive.h"
 #include "origin/export/recording.h"
-#include "origin/export/seams.h"
 #include "origin/failover/reserve.h"
 #include "tests/join/servers.h"
 #include "tests/recording/kept.h"
@@ -103,9 +102,7 @@ class TwoMuxers : public ::testing::Test {
     standby::Reserve reserve;
     for (const Segment& segment : std::span{origins}.first(copied)) reserve.note_published(segment);
     for (const Cut& cut : second.cuts(0, second.stream.size())) reserve.add(cut);
-    const auto splice = reserve.splice(0s, kLongAgo, false);
-    unproved = may_lack_proof && splice == standby::Reserve::Splice::kLikely;
-    ASSERT_TRUE(unproved || splice == standby::Reserve::Splice::kExact);
+    ASSERT_EQ(reserve.splice(0s, kLongAgo, false), standby::Reserve::Splice::kExact);
     reserve.step_back(200ms);
     for (cuts.clear(); const auto cut = reserve.poll_cut();) cuts.push_back(*cut);
     record(origins, numbered(cuts, 2, reserve.spliced_after()), first);
@@ -114,7 +111,7 @@ class TwoMuxers : public ::testing::Test {
   void record(const std::vector<Segment>& origins, std::vector<Segment> successors, const Footage& input) {
     const Scratch scratch;
     Disk disk;
-    successors.front().joint = unproved ? Joint::kByClock : Joint::kExact;
+    successors.front().joint = Joint::kExact;
     successors.insert(successors.begin(), origins.begin(), origins.end());
     ASSERT_TRUE(Archive::open(scratch / "archive", disk)->commit(successors));
     if (keeps) {
@@ -138,16 +135,14 @@ class TwoMuxers : public ::testing::Test {
       for (const std::size_t known : {begin + 4 * kTsPacketBytes, end - 3 * kTsPacketBytes, end}) {
         SCOPED_TRACE(known / kTsPacketBytes);
         take_over(first, second, known, picture % 2 * 8);
-        EXPECT_TRUE(unproved || holes.empty());
-        EXPECT_TRUE(!holes.empty() || track(exported, kSoundPid) == track(second.stream, kSoundPid));
+        EXPECT_THAT(holes, IsEmpty());
+        EXPECT_TRUE(track(exported, kSoundPid) == track(second.stream, kSoundPid));
         EXPECT_EQ(track(exported, kVideoPid).size(), track(second.stream, kVideoPid).size());
         EXPECT_TRUE(first.stream != second.stream || exported == first.stream);
       }
     }
   }
 
-  bool may_lack_proof = false;
-  bool unproved = false;
   bool keeps = false;  // The origin's input, as it does where the archive has other sound at a picture.
   Bytes exported;
   std::set<std::string> holes;
@@ -239,8 +234,7 @@ TEST_F(TwoMuxers, OverRtmpTheTimestampsHaveOtherStartsToo) {
   }
 }
 
-TEST_F(TwoMuxers, OverRtmpInputsThatShareUnderTwoSecondsAreJoinedExactlyOrNamed) {
-  may_lack_proof = true;
+TEST_F(TwoMuxers, OverRtmpInputsThatShareUnderTwoSecondsAreJoinedExactly) {
   for (const auto& [one, other] : {std::pair{0ms, 3ms}, {3ms, 0ms}}) {
     for (const Duration start : {300ms, 1700ms})
       expect_all_once({.lag = one, .scene{.remuxed = true}},

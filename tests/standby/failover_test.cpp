@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "origin/archive/edit_list.h"
+#include "origin/archive/proof.h"
 #include "tests/standby/show.h"
 
 namespace mixcast::lab::failover {
@@ -276,7 +277,10 @@ TEST(Failover, WhatNoServerHasAnyMoreIsNotWaitedForButIsNamedAsAHole) {
   for (const Host host : {kA, kB}) {
     Editor editor;
     for (const auto& [id, segment] : show.machine(host).disk.segments) editor.add(segment);
-    EXPECT_EQ(editor.finish().holes.size(), 1);
+    std::set<std::size_t> places;
+    for (const Doubt& doubt : find_doubts(catalog_of(show.machine(host).disk), editor.finish()))
+      places.insert(doubt.before_clip);
+    EXPECT_EQ(places.size(), 1);
   }
 }
 

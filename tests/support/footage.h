@@ -2,7 +2,7 @@
 
 #include "base/segment.h"
 #include "base/term.h"
-#include "media/frame_index.h"
+#include "media/skew.h"
 #include "tests/support/packets.h"
 #include "tests/support/scratch.h"
 

@@ -3,7 +3,7 @@
 #include <ranges>
 #include <set>
 
-#include "origin/archive/catalog.h"
+#include "origin/archive/old_formats.h"
 #include "origin/join/clocks.h"
 #include "origin/join/sequence.h"
 
@@ -22,23 +22,23 @@ using joiner::Version;
 constexpr std::size_t kPicturesAroundSeam = 128;
 
 bool continues(const Clip& before, const Clip& clip) {
-  return before.segment == clip.segment && before.offset + before.size == clip.offset;
+  return before.stretch == clip.stretch && before.segment == clip.segment &&
+         before.offset + before.size == clip.offset && !clip.seam;
 }
 
-std::vector<Fill> extract(const joiner::Take& take, std::int64_t from, std::int64_t to) {
-  std::vector<Fill> fills;
-  for (const Piece& piece : take.pieces_between(from, to))
-    fills.push_back({0, piece.log->stretch, piece.clip});
-  return fills;
+std::vector<Clip> extract(const joiner::Take& take, std::int64_t from, std::int64_t to) {
+  std::vector<Clip> clips;
+  for (const Piece& piece : take.pieces_between(from, to)) clips.push_back(piece.clip);
+  return clips;
 }
 
-std::vector<Fill> extract_before(Spot spot) {
+std::vector<Clip> extract_before(Spot spot) {
   const std::size_t before = spot.take->pictures_before(spot.position);
   return extract(*spot.take, spot.take->pictures[before - std::min(before, kPicturesAroundSeam)].begin,
                  spot.position);
 }
 
-std::vector<Fill> extract_after(Spot spot) {
+std::vector<Clip> extract_after(Spot spot) {
   const std::vector<Picture>& pictures = spot.take->pictures;
   const std::size_t end =
       std::min(spot.take->pictures_before(spot.position) + kPicturesAroundSeam, pictures.size());
@@ -53,14 +53,6 @@ joiner::Shot around(Spot spot) {
   return pictures.first(std::min(before + 1, pictures.size())).subspan(first);
 }
 
-// Whether some run has both that moment and the one before it.
-bool is_inside_run(const Moment& moment) {
-  return std::ranges::any_of(moment.versions, [](const Version& each) {
-    return each.picture != each.strip->shot.data() && each.published() &&
-           Version{each.strip, each.picture - 1}.piece().log == each.piece().log;
-  });
-}
-
 // Turns a sequence of moments into clips.
 class Draft {
  public:
@@ -69,15 +61,12 @@ class Draft {
   EditList write() {
     const joiner::Sequence sequence = joiner::sequence_of(order_);
     list_.guesses = sequence.guesses;
-    std::ranges::copy(scenes_.repeats(), std::back_inserter(list_.guesses));
+    std::ranges::copy(scenes_.guesses(), std::back_inserter(list_.guesses));
     for (const Moment* moment : sequence.moments) add(*moment);
     for (const Log& run : takes_.runs()) {
-      if (run.previous != 0 && !holds(run.previous)) find_holes_before(run);
       if (run.joint == Joint::kByClock && !is_tied_to_predecessor(run))
         list_.guesses.push_back({run.clips.front().born, run.clips.front().born});
     }
-    for (const auto& [at, hole] : holes_)
-      at == 0 ? void(list_.begins_after = hole.last_missing) : list_.holes.push_back(hole);
     find_replaced();
     return std::move(list_);
   }
@@ -89,34 +78,13 @@ class Draft {
     const bool is_next = last_ != nullptr && last_ + 1 == &moment && last_->goes_on;
     const bool is_first = &picture == best.take().pictures.data();
     if (!is_next && !follows_at_once(moment)) list_.gaps.push_back(list_.clips.size());
-    if (moment.elected().published()) note_published(moment);
+    if (moment.elected().published()) published_ = &moment;
     if (picture.lost_packets) list_.input_gaps.push_back(best.piece().clip.born);
     const bool goes_on = published_ != nullptr && std::ranges::count(scenes_.strips_in(published_->scene()),
                                                                      &best.take(), &Strip::take) > 0;
     copy({&best.take(), picture.begin + (is_next && is_first ? best.take().lead_in : 0)}, picture.end,
          goes_on);
     last_ = &moment;
-  }
-
-  void note_published(const Moment& moment) {
-    const bool is_first = std::exchange(published_, &moment) == nullptr;
-    if (is_inside_run(moment)) return;
-    const std::size_t at = list_.clips.size();
-    breaks_.insert(at);
-    for (const Version& version : moment.versions) {
-      const Log& run = *version.piece().log;
-      const Spot start = run.published() ? takes_.start_of(run) : Spot{};
-      if (start.take == nullptr ||
-          version.picture != start.take->pictures.data() + start.take->pictures_before(start.position))
-        continue;
-      starts_[&run] = at;
-      // An origin that was elected knowing of nothing before it cannot vouch for the gap.
-      const Clip& first = run.clips.front();
-      const bool is_next = last_ != nullptr && last_ + 1 == &moment && last_->goes_on;
-      if (run.previous == 0 && term_of(first.segment, first.born) != 0 && !is_first && first.keyframe &&
-          !is_next && !follows_at_once(moment))
-        holes_[at] = {at, first.segment - 1};
-    }
   }
 
   // Of a moment that no tie connects with the last.
@@ -142,28 +110,34 @@ class Draft {
       copy({take.parent.take, take.parent.position - borrowed}, take.parent.position, goes_on);
       from.position = take.begin();
     }
-    const std::vector<Piece> pieces = take.pieces_between(from.position, to);
-    if (pieces.empty()) return;
+    std::vector<Clip> clips = extract(take, from.position, to);
+    if (clips.empty()) return;
     if (const auto offset =
             end_.take != nullptr && end_.take != &take ? offset_between(end_, from) : std::nullopt)
-      list_.seams.push_back({pieces.front().clip, extract_before(end_), extract_after(end_),
-                             extract_before(from), extract_after(from), *offset});
-    for (const Piece& piece : pieces) append(piece, goes_on);
+      clips.front().seam = std::make_shared<Seam>(Seam{extract_before(end_), extract_after(end_),
+                                                       extract_before(from), extract_after(from), *offset});
+    for (const Clip& clip : clips) append(clip, goes_on);
     end_ = {&take, to};
   }
 
-  // Nothing where the stream does not go on, so that its audio need not.
+  // Nothing where the stream does not go on, so that its audio need not. Where the encoder reconnects, each
+  // side has an offset of its own, and the one counts at which the two takes come nearest.
   [[nodiscard]] std::optional<std::int64_t> offset_between(Spot end, Spot start) const {
+    std::map<std::int64_t, std::int64_t> by_distance;
     for (const Picture& old : around(end)) {
       for (const Picture& next : around(start)) {
         const Strip& one = scenes_.strip_of(old);
         const Strip& other = scenes_.strip_of(next);
-        if (one.scene == other.scene) return one.shift - other.shift;
+        const std::int64_t offset = one.shift - other.shift;
+        if (one.scene == other.scene)
+          by_distance.emplace(std::abs(old.dts + offset - next.dts) / (2 * joiner::kRounding), offset);
       }
     }
+    if (!by_distance.empty()) return by_distance.begin()->second;
     const Log& run = *start.take->piece_at(start.position).log;
-    if (!run.published() || !joiner::is_spliced_exactly(run) || end != takes_.end_of(run.previous) ||
-        around(end).empty() || around(start).empty())
+    const bool goes_on = joiner::is_spliced_exactly(run) || !run.clips.front().keyframe;
+    if (!run.published() || !goes_on || end != takes_.end_of(run.previous) || around(end).empty() ||
+        around(start).empty())
       return std::nullopt;
     const joiner::Shot shot = scenes_.strip_of(around(end).front()).shot;
     const std::int64_t step = ticks_between(around(end).front().dts, around(start).back().dts);
@@ -171,25 +145,14 @@ class Draft {
     return step - (shot.back().dts - shot.front().dts) / std::max<std::int64_t>(std::ssize(shot) - 1, 1);
   }
 
-  void append(const Piece& piece, bool goes_on) {
-    std::vector<Fill>& fills = list_.fills;
-    const bool after_fill = !fills.empty() && fills.back().before_clip == list_.clips.size();
-    Clip* last = nullptr;
-    if (after_fill && fills.back().stretch == piece.log->stretch) last = &fills.back().clip;
-    if (!after_fill && piece.log->published() && !list_.clips.empty()) last = &list_.clips.back();
-    // A seam's first clip stays as the seam names it.
-    if (last != nullptr && continues(*last, piece.clip) &&
-        (list_.seams.empty() || !continues(list_.seams.back().first, piece.clip))) {
-      last->size += piece.clip.size;
-    } else if (piece.log->published()) {
-      list_.clips.push_back(piece.clip);
+  void append(const Clip& clip, bool goes_on) {
+    if (last_clip_ != nullptr && continues(*last_clip_, clip)) {
+      last_clip_->size += clip.size;
+    } else if (clip.stretch == 0) {
+      last_clip_ = &list_.clips.emplace_back(clip);
     } else {
-      fills.push_back({list_.clips.size(), piece.log->stretch, piece.clip, goes_on});
+      last_clip_ = &list_.fills.emplace_back(Fill{list_.clips.size(), clip, goes_on}).clip;
     }
-  }
-
-  [[nodiscard]] bool holds(SegmentId id) const {
-    return std::ranges::any_of(takes_.runs(), [&](const Log& run) { return run.holds(id); });
   }
 
   [[nodiscard]] bool is_tied_to_predecessor(const Log& run) const {
@@ -198,23 +161,6 @@ class Draft {
     if (fork.take == nullptr || start.take == nullptr || around(fork).empty() || around(start).empty())
       return false;
     return scenes_.strip_of(around(fork).front()).proof == scenes_.strip_of(around(start).back()).proof;
-  }
-
-  void find_holes_before(const Log& run) {
-    if (const auto own = starts_.find(&run); own != starts_.end()) {
-      holes_[own->second] = {own->second, run.previous};
-      return;
-    }
-    const auto later = std::ranges::lower_bound(takes_.runs(), run.previous, {},
-                                                [](const Log& each) { return each.clips.back().segment; });
-    if (later == takes_.runs().begin()) return;
-    // Another version is here at the end of what is missing, but it need not have all of it.
-    for (const std::size_t at : breaks_) {
-      if (at > 0 && at < list_.clips.size() &&
-          list_.clips[at].born > later[-1].clips.back().born - kMostSkew &&
-          list_.clips[at - 1].born < run.clips.front().born + kMostSkew)
-        holes_.emplace(at, Hole{at, run.previous});
-    }
   }
 
   void find_replaced() {
@@ -238,27 +184,24 @@ class Draft {
   const Moment* last_ = nullptr;
   const Moment* published_ = nullptr;  // The last one that a run has.
   Spot end_;
-  std::set<std::size_t> breaks_;              // The clips to which no run leads up.
-  std::map<const Log*, std::size_t> starts_;  // The runs that begin at one of those.
-  std::map<std::size_t, Hole> holes_;
+  Clip* last_clip_ = nullptr;
 };
 
 }  // namespace
 
-Segment cut_out(const Segment& segment, const Clip& clip) {
-  const ByteView media = ByteView{segment.media}.subspan(clip.offset, clip.size);
-  return {segment.id, segment.born, clip.keyframe, clip.size, {media.begin(), media.end()}};
-}
-
 void Editor::add(const Segment& segment) {
   const Clip last = runs_.empty() ? Clip{} : runs_.back().log.clips.back();
+  const Term term = term_of(segment);
   if (runs_.empty() || segment.id != last.segment + 1 || segment.joint != Joint::kUnsaid ||
       !runs_.back().leads_to(segment)) {
     // An elected run that goes back in time is another origin's, even in numbers that were handed over.
-    const bool elected = term_of(segment.id, segment.born) != 0;
-    series_ += elected && (is_new_term(last.segment, segment.id) || segment.born < last.born);
-    runs_.push_back({{.previous = segment.previous, .joint = segment.joint, .series = series_}});
+    series_ += term != 0 && ((term != term_ && segment.id != last.segment + 1) || segment.born < last.born);
+    runs_.push_back({{.previous = segment.previous,
+                      .joint = segment.joint,
+                      .series = series_,
+                      .numbered = numbered_at(segment)}});
   }
+  term_ = term;
   runs_.back().add(segment);
 }
 
@@ -280,19 +223,31 @@ void Editor::OpenLog::add(const Segment& segment) {
     log.made_up = index.size();
     log.source = {segment.source.take, segment.source.offset - log.made_up};
   }
-  log.clips.push_back({segment.id, 0, segment.media.size(), segment.born, segment.keyframe});
+  log.clips.push_back(Clip::all_of(segment, log.stretch));
   index.add(segment.media, segment.born.time_since_epoch());
+}
+
+// A log that ends before any tables learns from the others which video is the main one, and first from its
+// own take.
+Log Editor::close(const OpenLog& open) const {
+  auto [log, index] = open;
+  for (const bool own_take : {true, false}) {
+    for (const auto* all : {&runs_, &spares_}) {
+      for (auto other = all->begin(); index.lacks_tables() && other != all->end(); ++other) {
+        if (own_take == (other->log.source.take == log.source.take)) index.learn_from(other->index);
+      }
+    }
+  }
+  log.pictures = index.pictures();
+  log.size = index.size();
+  log.remuxed = index.is_remuxed();
+  return std::move(log);
 }
 
 EditList Editor::finish() const {
   std::vector<Log> logs;
   for (const auto* all : {&runs_, &spares_}) {
-    for (const auto& [log, index] : *all) {
-      logs.push_back(log);
-      logs.back().pictures = index.pictures();
-      logs.back().size = index.size();
-      logs.back().remuxed = index.is_remuxed();
-    }
+    for (const OpenLog& open : *all) logs.push_back(close(open));
   }
   const std::vector<Guess> of_clocks = joiner::put_on_one_clock(logs, kLongestBreak);
   EditList list = Draft{logs}.write();

@@ -6,7 +6,7 @@
 
 #include "base/segment.h"
 #include "base/term.h"
-#include "media/alignment.h"
+#include "media/skew.h"
 #include "origin/join/log.h"
 
 namespace mixcast {
@@ -20,31 +20,11 @@ struct SegmentRange {
   bool operator==(const SegmentRange&) const = default;
 };
 
-[[nodiscard]] Segment cut_out(const Segment& segment, const Clip& clip);
-
-// Segments that were published and are not here, with no other version in their place.
-struct Hole {
-  std::size_t before_clip = 0;
-  SegmentId last_missing = 0;
-  Term open_term = 0;  // If set, nobody knows whether that one has published anything there.
-};
-
 // Kept input (kept/files.h) that no segment has.
 struct Fill {
   std::size_t before_clip = 0;
-  std::size_t stretch = 0;
-  Clip clip;             // Of one of that stretch's cuts.
+  Clip clip;
   bool goes_on = false;  // From the clip before, and so belongs to that one's event.
-};
-
-// A change from one take to another, with what each has around it. Published clips have stretch 0.
-struct Seam {
-  Clip first;  // Of the new take.
-  std::vector<Fill> old_before;
-  std::vector<Fill> old_after;
-  std::vector<Fill> new_before;
-  std::vector<Fill> new_after;
-  std::int64_t offset = 0;  // From the old take's timestamps to the new one's.
 };
 
 // How to play an archive so that every published moment comes once, and in order.
@@ -54,13 +34,10 @@ struct Seam {
 struct EditList {
   std::vector<Clip> clips;
   std::vector<Fill> fills;
-  std::vector<Hole> holes;
   std::vector<std::size_t> gaps;  // The first clip, and all before which the stream may lack a frame.
   std::vector<Guess> guesses;
   std::vector<SegmentRange> replaced;  // Stored, but in no clip.
-  SegmentId begins_after = 0;  // A published segment that is not here, if the archive has lost its beginning.
-  std::vector<Seam> seams;
-  std::vector<EventTime> input_gaps;  // Where video was lost on its way, and no other take has it.
+  std::vector<EventTime> input_gaps;   // Where video was lost on its way, and no other take has it.
 };
 
 // Works out the edit list, by the rules in origin/join. It keeps no media, and owns no file or clock.
@@ -81,8 +58,11 @@ class Editor {
     void add(const Segment& segment);
   };
 
+  [[nodiscard]] joiner::Log close(const OpenLog& open) const;
+
   std::deque<OpenLog> runs_;
   std::deque<OpenLog> spares_;
+  Term term_ = 0;  // Of the last segment.
   int series_ = 0;
   std::size_t stretches_ = 0;
 };

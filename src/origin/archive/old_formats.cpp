@@ -39,6 +39,8 @@ Term term_of(const Segment& segment) {
   return segment.run != RunId{} ? segment.run.term : term_of(segment.id, segment.born);
 }
 
+EventTime numbered_at(const Segment& first) { return time_of(first.id, 0); }
+
 bool was_numbered_between(const Note& note, EventTime from, EventTime to) {
   const EventTime time = time_of(note.number, std::min(term_of(note.number, to), note.term));
   return from <= time && time <= to;

@@ -12,6 +12,9 @@ namespace mixcast {
 // The term in which it was stored. Before format 4 that is the lowest which its number allows.
 [[nodiscard]] Term term_of(const Segment& segment);
 
+// When an origin without partners gave a run's first segment its number.
+[[nodiscard]] EventTime numbered_at(const Segment& first);
+
 // For a note without a date: whether its term, or one that had handed over to it, used its number then.
 [[nodiscard]] bool was_numbered_between(const Note& note, EventTime from, EventTime to);
 

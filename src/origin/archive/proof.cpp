@@ -188,7 +188,7 @@ class Proof {
     }
     if (run.previous == 0) {
       // An origin that was elected knowing of nothing before it cannot vouch for the gap.
-      if (run.id.term != 0 && !is_first(run) && clip_before(run) > of_events_[run.event].begin &&
+      if (run.id.term != 0 && clip_before(run) > of_events_[run.event].begin &&
           std::ranges::count(list_.gaps, clip_before(run)) > 0)
         add_missing(run.event, clip_before(run), run.first - 1);
     } else if (holds(run.previous)) {
@@ -217,7 +217,7 @@ class Proof {
     if (at <= of_events_[run.event].begin) return false;
     if (!of_runs_.contains(&run)) return at < of_events_[run.event].end;
     const SegmentId before = list_.clips[at - 1].segment;
-    return before < catalog_.run_below(before)->last;
+    return before < catalog_.run_below(before)->last || list_.clips[at].segment > run.first;
   }
 
   // A segment that was stored somewhere costs no moment if our stream is unbroken from where its run may have

@@ -4,7 +4,6 @@
 #include "origin/archive/kept/redundancy.h"
 #include "origin/archive/old_formats.h"
 #include "origin/archive/retention.h"
-#include "origin/export/seams.h"
 #include "origin/export/spare_losses.h"
 
 namespace mixcast {
@@ -79,6 +78,13 @@ Reading read_runs(const Path& folder, std::span<const ChunkSummary> chunks, Segm
           std::move(outcome)};
 }
 
+void drop_spares_of_lost_beginning(EditList& list, const std::map<std::size_t, Held::Edge>& first_cuts,
+                                   const Catalog& catalog) {
+  std::erase_if(list.fills, [&](const Fill& fill) {
+    return fill.before_clip == 0 && goes_with_lost_beginning(first_cuts.at(fill.clip.stretch), list, catalog);
+  });
+}
+
 Result<> ignore(const Segment& /*segment*/) { return {}; }
 
 }  // namespace
@@ -96,12 +102,13 @@ Result<Recording> Recording::open(const Path& folder, const Excerpt& excerpt) {
 
   Editor editor;
   // Before the segments too: kept input is removed only once it is among them.
-  if (!by_numbers) recording.fills_.read(folder, scope, editor);
+  const auto first_cuts =
+      by_numbers ? std::map<std::size_t, Held::Edge>{} : recording.read_spares(scope, editor);
   auto [catalog, list, read] = read_runs(folder, *chunks, scope.numbers, evidence->notes, editor, ignore);
   if (!read && list.clips.empty()) return fail("{}", read.error());
   if (list.clips.empty() && by_numbers) return fail("--segments: none of those is in the archive");
 
-  recording.fills_.drop_pruned(list, catalog);
+  drop_spares_of_lost_beginning(list, first_cuts, catalog);
   recording.events_ = list_events(list, catalog);
   Catalog asked = catalog;
   if (excerpt.is_by_clock()) asked.include_overruns();
@@ -113,13 +120,28 @@ Result<Recording> Recording::open(const Path& folder, const Excerpt& excerpt) {
                         : recording.name_input_beside(excerpt, list, *range, catalog);
   recording.name_absent_standby();
   recording.judge_end(excerpt, list, *range, catalog, *evidence);
-  if (!read) recording.note_damage_beside(*range, list, catalog, scope.numbers);
+  if (!read) recording.note_damage_in(*range, list, catalog, scope.numbers);
   return recording.judge(excerpt, list, *range, asked).map([&] { return std::move(recording); });
 }
 
-// play() meets only the damage between the first clip and the last.
-void Recording::note_damage_beside(const ClipRange& range, const EditList& list, const Catalog& catalog,
-                                   SegmentRange read) {
+std::map<std::size_t, Held::Edge> Recording::read_spares(const Scope& scope, Editor& editor) {
+  std::map<std::size_t, Held::Edge> first_cuts;
+  const auto add = [&](const Path& file, std::span<const Segment> cuts, bool continues) {
+    const std::size_t stretch = editor.add_kept(cuts, continues);
+    reader_.add_spare(stretch, file, cuts.front().id);
+    first_cuts.emplace(stretch, Held::Edge::of(cuts.front()));
+  };
+  const auto losses = read_kept(folder_, add, scope);
+  losses ? void(spare_losses_ = *losses) : void(holes_.insert(losses.error()));
+  return first_cuts;
+}
+
+void Recording::note_damage_in(const ClipRange& range, const EditList& list, const Catalog& catalog,
+                               SegmentRange read) {
+  if (!clips_.empty()) {
+    const auto [lowest, highest] = std::ranges::minmax_element(clips_, {}, &Clip::segment);
+    note_damage({lowest->segment, highest->segment});
+  }
   const SegmentId first = list.clips.front().segment;
   const SegmentId last = list.clips.back().segment;
   const auto& end = catalog.events()[catalog.run_below(last)->event].end;
@@ -191,7 +213,7 @@ Result<> Recording::judge(const Excerpt& excerpt, const EditList& list, const Cl
                       "was the latest",
                       to_local_time(clip.born)));
   }
-  holes_.merge(name_losses(fills_.losses(), list, range, catalog));
+  holes_.merge(name_losses(spare_losses_, list, range, catalog));
   return range.opening ? judge_opening(doubts, *range.opening, list, catalog) : Result<>{};
 }
 
@@ -200,7 +222,7 @@ Result<> Recording::judge_opening(const std::set<Doubt>& doubts, const Claim& op
                                   const Catalog& catalog) {
   for (const Event& event : events_) {
     if (event.edge == opening.edge && event.first_slot == opening.first_slot &&
-        may_have_opened(fills_.losses(), event, list, catalog))
+        may_have_opened(spare_losses_, event, list, catalog))
       return fail(
           "the kept input that the event may have begun with is lost, so no time can count from it; give "
           "local times");
@@ -246,9 +268,16 @@ void Recording::judge_end(const Excerpt& excerpt, const EditList& list, const Cl
 void Recording::choose(const EditList& list, const ClipRange& range) {
   const auto chosen = std::span{list.clips}.subspan(range.begin.clip, range.end.clip - range.begin.clip);
   clips_.assign(chosen.begin(), chosen.end());
-  fills_.choose(list, range);
+  for (Place at = range.begin; at.clip < range.end.clip || at.fill < range.end.fill;) {
+    const bool is_fill = at.fill < range.end.fill && list.fills[at.fill].before_clip <= at.clip;
+    playlist_.push_back(is_fill ? list.fills[at.fill++].clip : list.clips[at.clip++]);
+  }
+  const auto is_live = [&](const Clip& clip) {
+    return clip.stretch != 0 && playlist_.back().born - clip.born <= kMostSkew;
+  };
+  if (range.is_open_ended && !chosen.empty() && range.end.clip == list.clips.size())
+    live_clips_ = std::find_if_not(playlist_.rbegin(), playlist_.rend(), is_live) - playlist_.rbegin();
   replaced_ = list.replaced;
-  seams_ = list.seams;
   for (const EventTime born : list.input_gaps) {
     if (!chosen.empty() && chosen.front().born <= born && born <= chosen.back().born)
       input_gaps_.insert(born);
@@ -269,51 +298,30 @@ void Recording::note_damage(SegmentRange range) {
 }
 
 Result<> Recording::play(const SegmentVisitor& visit, joiner::Stamps stamps) {
-  SegmentCache segments{folder_};
-  const auto read = [&](const Fill& fill) {
-    return fill.stretch == 0 ? segments.read(fill.clip) : fills_.load(fill);
-  };
-  Seams seams{seams_, read, visit, stamps};
-  const Result<> played = play_stored([&](const Segment& clip) { return seams.add(clip); }).and_then([&] {
-    return seams.finish();
-  });
-  input_gaps_.insert(seams.stitcher().losses().begin(), seams.stitcher().losses().end());
-  for (const EventTime born : seams.stitcher().unproved())
+  joiner::Stitcher stitcher{
+      stamps, [&](const Clip& clip) { return reader_.read(clip).value_or(std::nullopt); }, visit};
+  bool begun = false;  // What is pruned from the very beginning leaves no hole.
+  for (std::size_t left = playlist_.size(); const Clip& clip : playlist_) {
+    --left;
+    auto content = reader_.read(clip);
+    if (!content) {
+      holes_.insert((clip.stretch != 0 ? "of the kept input, " : "") + content.error());
+    } else if (*content) {
+      begun = begun || clip.stretch == 0;
+      if (auto played = stitcher.add(clip, std::move(**content)); !played) return played;
+    } else if (left < live_clips_) {
+      break;
+    } else if (clip.stretch != 0) {
+      holes_.insert("kept input was removed during the export, which may succeed next time");
+    } else if (begun || clip.segment == clips_.back().segment) {
+      holes_.insert("a part of it was pruned during the export");
+    }
+  }
+  input_gaps_.insert(stitcher.losses().begin(), stitcher.losses().end());
+  for (const EventTime born : stitcher.unproved())
     holes_.insert(fmt::format("audio may be missing or repeated at {}, where the streams of two muxers meet",
                               to_local_time(born)));
-  return played;
-}
-
-Result<> Recording::play_stored(const SegmentVisitor& visit) {
-  for (std::span<const Clip> rest = clips_; !rest.empty();) {
-    const auto end = std::ranges::is_sorted_until(rest, {}, &Clip::segment);
-    if (auto played = play_rising({rest.begin(), end}, visit); !played) return played;
-    rest = {end, rest.end()};
-  }
-  const Result<> played = fills_.play(clips_.size(), visit);
-  holes_.insert(fills_.troubles().begin(), fills_.troubles().end());
-  return played;
-}
-
-Result<> Recording::play_rising(std::span<const Clip> clips, const SegmentVisitor& visit) {
-  // What is pruned from the very beginning leaves no hole.
-  bool begun = clips.data() != clips_.data();
-  bool vanished = false;
-  Result<> played;
-  const auto play_clips = [&](const Segment& segment) {
-    for (; played && !clips.empty() && clips.front().segment <= segment.id; clips = clips.subspan(1)) {
-      const bool found = clips.front().segment == segment.id;
-      if (found) played = fills_.play(clips.data() - clips_.data(), visit);
-      if (found && played) played = visit(cut_out(segment, clips.front()));
-      vanished = vanished || (begun && !found);
-      begun = begun || found;
-    }
-    return played;
-  };
-  const Result<> read = read_archive(folder_, play_clips, {clips.front().segment, clips.back().segment});
-  if (played && !read) holes_.insert(read.error());
-  if (played && (vanished || !clips.empty())) holes_.insert("a part of it was pruned during the export");
-  return played;
+  return stitcher.finish();
 }
 
 Result<> prune_recording(const Path& folder, std::uint64_t keep_bytes) {

@@ -5,8 +5,9 @@
 
 #include "origin/archive/archive_reader.h"
 #include "origin/archive/evidence.h"
+#include "origin/archive/kept/files.h"
+#include "origin/export/clip_reader.h"
 #include "origin/export/excerpt.h"
-#include "origin/export/fills.h"
 #include "origin/join/stitcher.h"
 
 namespace mixcast {
@@ -39,6 +40,8 @@ class Recording {
  private:
   explicit Recording(Path folder) : folder_(std::move(folder)) {}
 
+  // Returns the first cut of each stretch.
+  std::map<std::size_t, Held::Edge> read_spares(const Scope& scope, Editor& editor);
   void choose(const EditList& list, const ClipRange& range);
   void name_input_beside(const Excerpt& excerpt, const EditList& list, const ClipRange& range,
                          const Catalog& catalog);
@@ -50,15 +53,17 @@ class Recording {
                          const Catalog& catalog);
   void judge_end(const Excerpt& excerpt, const EditList& list, const ClipRange& range, const Catalog& catalog,
                  const Evidence& evidence);
-  void note_damage_beside(const ClipRange& range, const EditList& list, const Catalog& catalog,
-                          SegmentRange read);
+  void note_damage_in(const ClipRange& range, const EditList& list, const Catalog& catalog,
+                      SegmentRange read);
   void note_damage(SegmentRange range);
-  Result<> play_stored(const SegmentVisitor& visit);
-  Result<> play_rising(std::span<const Clip> clips, const SegmentVisitor& visit);
 
   Path folder_;
   std::vector<Clip> clips_;
-  Fills fills_;
+  std::vector<Clip> playlist_;  // With the spares' clips among those.
+  std::size_t live_clips_ =
+      0;  // So many at its end are of spares that a running server may publish and remove.
+  ClipReader reader_{folder_};
+  std::vector<KeptLoss> spare_losses_;
   std::set<std::string> holes_;
   std::optional<std::string> open_end_;
   std::vector<std::string> remarks_;

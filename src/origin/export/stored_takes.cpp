@@ -2,45 +2,33 @@
 
 #include "origin/archive/kept/files.h"
 #include "origin/export/excerpt.h"
-#include "origin/export/seams.h"
 
 namespace mixcast {
-namespace {
-
-Result<Segment> find_cut(const Chunk& chunk, const Clip& clip) {
-  const auto cut = std::ranges::lower_bound(chunk.segments, clip.segment, {}, &Segment::id);
-  if (cut == chunk.segments.end() || cut->id != clip.segment) return fail("it is damaged");
-  return cut_out(*cut, clip);
-}
-
-}  // namespace
 
 std::vector<StoredTake> StoredTake::list(const Path& folder) {
   std::map<TakeId, StoredTake> by_id;
-  const auto add = [&](const Segment& segment, const Path* spare) {
-    if (!segment.source) return Result<>{};
-    StoredTake& take = by_id[segment.source.take];
-    take.parts_.push_back(
-        {segment.source.offset, {segment.id, 0, segment.media.size(), segment.born, segment.keyframe}});
-    if (spare != nullptr && (take.spares_.empty() || take.spares_.back() != *spare))
-      take.spares_.push_back(*spare);
-    if (spare != nullptr) take.parts_.back().spare = take.spares_.size() - 1;
+  const auto add = [&](const Segment& segment, std::size_t stretch) {
+    if (segment.source)
+      by_id[segment.source.take].parts_.push_back({segment.source.offset, Clip::all_of(segment, stretch)});
     return Result<>{};
   };
+  const auto reader = std::make_shared<ClipReader>(folder);
+  std::size_t files = 0;
   // Nothing tells whose the unreadable bytes were, so they count against every take.
   std::set<std::string> damage;
   // Spares first, since one is removed only once it is among the segments.
   const auto losses = read_kept(folder, [&](const Path& file, std::span<const Segment> cuts, bool) {
-    for (const Segment& cut : cuts) std::ignore = add(cut, &file);
+    reader->add_spare(++files, file, cuts.front().id);
+    for (const Segment& cut : cuts) std::ignore = add(cut, files);
   });
-  const Result<> read = read_archive(folder, [&](const Segment& segment) { return add(segment, nullptr); });
+  const Result<> read = read_archive(folder, [&](const Segment& segment) { return add(segment, 0); });
   if (!losses) damage.insert(losses.error());
   if (!read) damage.insert(read.error());
   for (const KeptLoss& loss : losses.value_or(std::vector<KeptLoss>{})) damage.insert(loss.words);
 
   std::vector<StoredTake> takes;
   for (auto& [id, take] : by_id) {
-    take.folder_ = folder;
+    take.reader_ = reader;
     take.id_ = id;
     take.holes_ = damage;
     std::ranges::stable_sort(take.parts_, {}, &Part::offset);
@@ -51,18 +39,14 @@ std::vector<StoredTake> StoredTake::list(const Path& folder) {
 }
 
 Result<> StoredTake::play(const SegmentVisitor& visit) {
-  SegmentCache segments{folder_};
-  std::optional<std::size_t> loaded;
-  Chunk chunk;
   std::int64_t end = 0;
   for (const Part& part : parts_) {
     if (part.end() <= end) continue;
-    if (part.spare && std::exchange(loaded, part.spare) != part.spare)
-      chunk = read_chunk(spares_[*part.spare], kAllSynced).value_or(Chunk{});
     const std::size_t played = std::max<std::int64_t>(end - part.offset, 0);
-    const Clip clip{part.clip.segment, played, part.clip.size - played, part.clip.born,
-                    part.clip.keyframe && played == 0};
-    const Result<Segment> read = part.spare ? find_cut(chunk, clip) : segments.read(clip);
+    const Clip clip{
+        part.clip.segment, played, part.clip.size - played, part.clip.born, part.clip.keyframe && played == 0,
+        part.clip.stretch};
+    const std::optional<Segment> read = reader_->read(clip).value_or(std::nullopt);
     if (!read) continue;
     if (part.offset > end)
       holes_.insert(

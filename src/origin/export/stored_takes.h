@@ -3,6 +3,7 @@
 #include <set>
 
 #include "origin/archive/archive_reader.h"
+#include "origin/export/clip_reader.h"
 
 namespace mixcast {
 
@@ -27,15 +28,13 @@ class StoredTake {
   struct Part {
     std::int64_t offset = 0;
     Clip clip;
-    std::optional<std::size_t> spare;  // In `spares_`.
 
     [[nodiscard]] std::int64_t end() const { return offset + static_cast<std::int64_t>(clip.size); }
   };
 
-  Path folder_;
+  std::shared_ptr<ClipReader> reader_;
   TakeId id_{};
   std::vector<Part> parts_;
-  std::vector<Path> spares_;
   std::set<std::string> holes_;
 };
 

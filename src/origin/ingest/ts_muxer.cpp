@@ -2,8 +2,8 @@
 
 #include <utility>
 
-#include "media/frame_index.h"
 #include "media/pes_writer.h"
+#include "media/skew.h"
 #include "media/table_writer.h"
 
 namespace mixcast::ingest {

@@ -1,5 +1,6 @@
 #include "origin/join/audio_cut.h"
 
+#include "media/skew.h"
 #include "origin/join/pictures.h"
 
 namespace mixcast::joiner {
@@ -216,7 +217,9 @@ std::optional<AudioCut> cut_beside_break(Track& old, std::size_t current, Track&
     const std::size_t before = later ? current : next.begun() - 1;
     const Track& spanned = later ? old : next;
     if (!cut || before + 1 >= spanned.all.size()) continue;
-    if (spanned.step_after(before) > 0) cut->verdict = Verdict::kLostInBoth;
+    // Any other step is an encoder that has begun anew.
+    if (const Duration step = duration_of(spanned.step_after(before)); step > 0s && step <= kMostSkew)
+      cut->verdict = Verdict::kLostInBoth;
     return later || cut->lead_is_new ? *cut : AudioCut{cut->verdict};
   }
   return std::nullopt;

@@ -2,7 +2,6 @@
 
 #include <unordered_map>
 
-#include "base/term.h"
 #include "media/skew.h"
 
 namespace mixcast::joiner {
@@ -98,7 +97,7 @@ Duration lateness_of(const Log& spare, const Log& run) {
   if (!error) return 0s;
   // An origin that had numbers dated what it kept like what it published, and removed what it had published.
   // So the run is another showing if the error would go on after that, or if it has all of the spare.
-  const EventTime numbered = time_of(run.clips.front().segment, 0) + kMostBackdating;
+  const EventTime numbered = run.numbered + kMostBackdating;
   const auto errs_later = [&](const Clip& clip) {
     const Duration since = clip.born - *error - numbered;
     return since > 0s && since < -*error / 2;  // What was dated rightly seems later still.

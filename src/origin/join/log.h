@@ -1,18 +1,9 @@
 #pragma once
 
-#include "base/segment.h"
+#include "origin/join/clip.h"
 #include "origin/join/pictures.h"
 
 namespace mixcast {
-
-// Some bytes of a stored segment, and usually all.
-struct Clip {
-  SegmentId segment = 0;
-  std::size_t offset = 0;
-  std::size_t size = 0;
-  EventTime born;
-  bool keyframe = false;
-};
 
 // Births between which two inputs are joined without proof, so that frames may be missing, repeated or out of
 // order.
@@ -35,6 +26,7 @@ struct Log {
   int series = 0;            // Runs of one series were published one after the other.
   TakeOffset source;         // Of its first byte. Archives before format 4 have none.
   std::int64_t made_up = 0;  // So many bytes at its start are not the take's own: a splice has written them.
+  EventTime numbered;        // When a lone origin of formats 1 to 3 gave this run its first number.
   std::vector<Clip> clips;
   std::vector<Picture> pictures;
   std::int64_t size = 0;

@@ -2,7 +2,7 @@
 
 #include <isa-l/crc64.h>
 
-#include "media/frame_index.h"
+#include "media/skew.h"
 
 namespace mixcast::joiner {
 namespace {
@@ -61,9 +61,16 @@ void PictureIndex::add(ByteView media, Duration born) {
   if (!pictures_.empty()) pictures_.back().end = size_;
   if (!is_guessing_) return;
   before_tables_.emplace_back(Bytes{media.begin(), media.end()}, born);
-  if (!reader_.tables().complete() && size_ < kMostBeforeTables) return;
-  if (guessed_pid_ && reader_.video_pid() && guessed_pid_ != reader_.video_pid())
-    return read_again(*reader_.video_pid());
+  if (reader_.tables().complete() || size_ >= kMostBeforeTables) settle_on(reader_.video_pid());
+}
+
+void PictureIndex::learn_from(const PictureIndex& other) {
+  if (lacks_tables() && !other.is_guessing_ && other.reader_.tables().find(*guessed_pid_) != nullptr)
+    settle_on(other.reader_.video_pid());
+}
+
+void PictureIndex::settle_on(std::optional<int> video_pid) {
+  if (guessed_pid_ && video_pid && guessed_pid_ != video_pid) return read_again(*video_pid);
   is_guessing_ = false;
   before_tables_.clear();
 }

@@ -44,6 +44,10 @@ using Shot = std::span<const Picture>;
 class PictureIndex {
  public:
   void add(ByteView media, Duration born);
+  // Until the tables have come, the first video is taken for the main one. Another index's tables can stand
+  // in for them, if they list that video.
+  [[nodiscard]] bool lacks_tables() const { return is_guessing_ && guessed_pid_; }
+  void learn_from(const PictureIndex& other);
   // Forgets the pictures that end before `position`.
   void forget_before(std::int64_t position);
 
@@ -64,6 +68,7 @@ class PictureIndex {
     std::int64_t unit_position = 0;  // Of the one with its latest whole frame.
   };
 
+  void settle_on(std::optional<int> video_pid);
   void read_again(int video_pid);
   void add_packet(const TsPacket& packet, Duration born);
   void add_other(const TsPacket& packet, const PacketReading& reading);

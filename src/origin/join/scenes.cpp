@@ -58,7 +58,9 @@ Scenes::TiesByTakes Scenes::find_ties() {
 void Scenes::link_by_content(std::vector<Link>& links) {
   const TiesByTakes by_takes = find_ties();
   std::map<const Strip*, std::set<bool>> showings;  // Whether each that it may replay is an earlier one.
+  std::vector<Tie> all;
   for (const auto& [takes, ties] : by_takes) {
+    all.insert(all.end(), ties.all.begin(), ties.all.end());
     for (std::size_t i = 0; i < ties.all.size(); ++i) {
       if (ties.all[i].may_be_replay) showings[ties.strips[i].second].insert(ties.all[i].skew > 0s);
     }
@@ -73,6 +75,7 @@ void Scenes::link_by_content(std::vector<Link>& links) {
       // that would prove the tie.
       const bool was_compared = !one->take->named || !other->take->named;
       const bool holds = tie.proved || (was_compared && (tie.unique || tie.equal_timestamps));
+      if (tie.may_be_replay && !was_compared && !is_borne_out(tie, all)) doubt(*other, tie);
       links.push_back({holds ? Link::Ground::kContent : Link::Ground::kLikeness, std::chrono::abs(tie.skew),
                        one, other, tie.offset});
     }
@@ -125,7 +128,12 @@ bool Scenes::were_published_in_turn(const Strip& one, const Strip& other, std::i
 void Scenes::note_repeat(const Strip& later, const Tie& tie) {
   const Piece& piece = piece_of(later, tie.first_dts + tie.offset);
   if (tie.unique && !tie.may_be_replay && later.take->named && piece.log->joint == Joint::kLoose)
-    repeats_.push_back({piece.clip.born, piece.clip.born});
+    doubt(later, tie);
+}
+
+void Scenes::doubt(const Strip& second, const Tie& tie) {
+  const EventTime born = piece_of(second, tie.first_dts + tie.offset).clip.born;
+  guesses_.push_back({born, born});
 }
 
 // A link is ignored if a stronger one has placed the two, or if it would give a take one moment twice.

@@ -16,9 +16,9 @@ class Scenes {
   [[nodiscard]] const Strip& strip_of(const Picture& picture) const {
     return *strips_by_end_.upper_bound(&picture)->second;
   }
-  // Where a successor has published pictures again that its predecessor had, though its splice says
-  // otherwise.
-  [[nodiscard]] const std::vector<Guess>& repeats() const { return repeats_; }
+  // Where a successor has published pictures again though its splice says otherwise, and where a second
+  // showing may have been taken for a late input.
+  [[nodiscard]] const std::vector<Guess>& guesses() const { return guesses_; }
   // Nothing shows that two servers have stamped one picture differently.
   [[nodiscard]] bool share_timestamps() const { return share_timestamps_; }
 
@@ -48,6 +48,7 @@ class Scenes {
   [[nodiscard]] bool is_ruled_out(const Strip& one, const Strip& other, const Tie& tie) const;
   [[nodiscard]] bool were_published_in_turn(const Strip& one, const Strip& other, std::int64_t offset) const;
   void note_repeat(const Strip& later, const Tie& tie);
+  void doubt(const Strip& second, const Tie& tie);
   void unite(const Link& link);
 
   const Takes& takes_;
@@ -55,7 +56,7 @@ class Scenes {
   std::map<const Picture*, Strip*> strips_by_end_;
   std::vector<std::vector<Strip*>> members_;
   std::vector<std::vector<Moment>> moments_;
-  std::vector<Guess> repeats_;
+  std::vector<Guess> guesses_;
   bool share_timestamps_ = true;
 };
 

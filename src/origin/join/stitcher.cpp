@@ -10,7 +10,16 @@ constexpr std::size_t kHeldClips = 512;
 
 }  // namespace
 
-void Stitcher::seam(Surroundings old_input, Surroundings new_input, std::int64_t offset) {
+Bytes Stitcher::read(std::span<const Clip> clips) const {
+  Bytes media;
+  for (const Clip& clip : clips) {
+    if (const auto content = read_(clip))
+      media.insert(media.end(), content->media.begin(), content->media.end());
+  }
+  return media;
+}
+
+void Stitcher::cut_tracks(Surroundings old_input, Surroundings new_input, std::int64_t offset) {
   if (held_.empty()) return;
   std::map<int, std::int64_t> written = std::exchange(written_, {});
   const std::int64_t old_shift = shift_;
@@ -60,10 +69,13 @@ Bytes Stitcher::shifted_cues(const TsPacket& packet) {
   return packets;
 }
 
-void Stitcher::add(Segment clip) {
+Result<> Stitcher::add(const Clip& clip, Segment content) {
+  if (const auto& seam = clip.seam)
+    cut_tracks({read(seam->old_before), read(seam->old_after)},
+               {read(seam->new_before), read(seam->new_after)}, seam->offset);
   Bytes media;
-  media.reserve(clip.media.size());
-  for (const TsPacket packet : ts_packets(clip.media)) {
+  media.reserve(content.media.size());
+  for (const TsPacket packet : ts_packets(content.media)) {
     tables_.observe(packet);
     const ElementaryStream* stream = tables_.find(packet.pid());
     if (stamps_ == Stamps::kContinued && stream != nullptr && stream->type == kCueStreamType) {
@@ -72,17 +84,18 @@ void Stitcher::add(Segment clip) {
       append(media, packet.bytes(), shift_);
     }
   }
-  if (stamps_ == Stamps::kContinued || clip.media.size() - media.size() >= kTsPacketBytes)
-    clip.media = std::move(media);
-  held_.push_back(std::move(clip));
+  if (stamps_ == Stamps::kContinued || content.media.size() - media.size() >= kTsPacketBytes)
+    content.media = std::move(media);
+  held_.push_back(std::move(content));
+  return pass_on(kHeldClips);
 }
 
-std::optional<Segment> Stitcher::poll(bool ended) {
-  if (held_.size() <= (ended ? 0 : kHeldClips)) return std::nullopt;
-  Segment clip = std::move(held_.front());
-  held_.pop_front();
-  clip.size = clip.media.size();
-  return clip;
+Result<> Stitcher::pass_on(std::size_t most_held) {
+  for (; held_.size() > most_held; held_.pop_front()) {
+    held_.front().size = held_.front().media.size();
+    if (auto visited = visit_(held_.front()); !visited) return visited;
+  }
+  return {};
 }
 
 void Stitcher::append(Bytes& media, ByteView packets, std::int64_t shift) {

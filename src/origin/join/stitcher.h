@@ -1,12 +1,14 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <set>
 
-#include "base/segment.h"
+#include "base/result.h"
 #include "media/program.h"
 #include "origin/join/audio_cut.h"
+#include "origin/join/clip.h"
 
 namespace mixcast::joiner {
 
@@ -20,25 +22,34 @@ enum class Stamps {
 // cut at the seams (audio_cut.h). The stream of one muxer passes as it is.
 class Stitcher {
  public:
-  explicit Stitcher(Stamps stamps) : stamps_(stamps) {}
+  // It yields nothing for a clip that cannot be read. That is a loss like any other, which no cut relies on.
+  using Source = std::function<std::optional<Segment>(const Clip&)>;
+  using Sink = std::function<Result<>(const Segment&)>;
 
-  // Before the first clip of another input.
-  void seam(Surroundings old_input, Surroundings new_input, std::int64_t offset);
-  void add(Segment clip);
-  // A clip is held back while a seam can still change it, unless the stream has `ended`.
-  [[nodiscard]] std::optional<Segment> poll(bool ended = false);
+  // `read` is for the surroundings of seams. `visit` gets each clip once no seam can change it any more.
+  Stitcher(Stamps stamps, Source read, Sink visit)
+      : stamps_(stamps), read_(std::move(read)), visit_(std::move(visit)) {}
+
+  // Both fail only if `visit` does.
+  Result<> add(const Clip& clip, Segment content);
+  Result<> finish() { return pass_on(0); }
 
   // The seams at which audio may be missing or repeated, and those at which neither input had it.
   [[nodiscard]] const std::set<EventTime>& unproved() const { return unproved_; }
   [[nodiscard]] const std::set<EventTime>& losses() const { return losses_; }
 
  private:
+  [[nodiscard]] Bytes read(std::span<const Clip> clips) const;
+  void cut_tracks(Surroundings old_input, Surroundings new_input, std::int64_t offset);
+  Result<> pass_on(std::size_t most_held);
   [[nodiscard]] std::set<int> side_tracks(Surroundings input) const;
   [[nodiscard]] Bytes shifted_cues(const TsPacket& packet);
   void drop_last(int pid, std::size_t count);
   void append(Bytes& media, ByteView packets, std::int64_t shift);
 
   Stamps stamps_;
+  Source read_;
+  Sink visit_;
   std::int64_t shift_ = 0;  // For this input's timestamps.
   ProgramTables tables_;
   std::map<int, SectionReader> cues_;  // By PID.

@@ -86,8 +86,13 @@ std::unordered_map<std::uint64_t, const Picture*> by_key(const Side& side, Key k
   return pictures;
 }
 
+struct Candidate {
+  std::int64_t offset = 0;
+  std::size_t uniques = 0;  // So many pictures or frames of audio come once in each.
+};
+
 // The offset that most of what comes once in each would have.
-std::optional<std::int64_t> offset_by_content(const Side& one, const Side& other) {
+std::optional<Candidate> offset_by_content(const Side& one, const Side& other) {
   for (const Key key : {&Picture::digest, &Picture::opening, &Picture::audio}) {
     if (std::max(one.input.size(), other.input.size()) < 4)
       break;  // Not two whole pictures that could recur.
@@ -104,7 +109,8 @@ std::optional<std::int64_t> offset_by_content(const Side& one, const Side& other
     }
     std::ranges::sort(offsets);
     // Not every frame of audio has a key, so one that recurs seldom may pass for unique.
-    if (offsets.size() >= (key == &Picture::audio ? 3 : 1)) return offsets[offsets.size() / 2];
+    if (offsets.size() >= (key == &Picture::audio ? 3 : 1))
+      return Candidate{offsets[offsets.size() / 2], offsets.size()};
   }
   return std::nullopt;
 }
@@ -149,15 +155,15 @@ bool loops(const Side& side) {
   });
 }
 
-// Whether they begin alike, and the later one's server had no input while the other ran.
-bool may_be_replay(const Side& one, const Side& other, std::int64_t offset) {
-  const auto [early, late] =
-      std::ranges::minmax(one, other, {}, [](const Side& side) { return side.shot.front().born; });
-  return one.shot.front().dts + offset == other.shot.front().dts && near(late.input, early.shot, 0s).empty();
+// Whether the later one has the earlier one's beginning, and its server had no input while that ran.
+bool may_be_replay(const Side& early, const Side& late, std::int64_t offset) {
+  return late.shot.front().dts <= early.shot.front().dts + offset && near(late.input, early.shot, 0s).empty();
 }
 
-std::optional<Tie> tie_at(const Side& one, const Side& other, std::int64_t offset, bool unique,
+std::optional<Tie> tie_at(const Side& one, const Side& other, Candidate candidate,
                           const std::optional<Tie>& earlier) {
+  const std::int64_t offset = candidate.offset;
+  bool unique = candidate.uniques > 0;
   Evidence evidence = compare(one.shot, other.shot, offset);
   if (evidence.skews.empty() || evidence.refutes()) return std::nullopt;
   // An input may fall far behind later, as on a narrow line.
@@ -172,15 +178,18 @@ std::optional<Tie> tie_at(const Side& one, const Side& other, std::int64_t offse
                      std::chrono::abs(*middle - earlier->skew) < kLevel;
   // Nobody shows a video again, with the same timestamps, before it is half over.
   const bool lags_throughout = skew > kMostSkew && equal && 2 * skew < shared;
-  const bool beyond_doubt =
-      holds || lags_throughout || (equal && skew < kLevel) || (unique && skew + kMargin < shared);
+  // Among pictures that mostly recur, one may be unique only because its round has not come again yet.
+  const bool moves = 2 * candidate.uniques > evidence.skews.size();
+  const Duration margin = moves ? std::min(kMargin, shared * 3 / 4) : 2 * kMargin;
+  const bool beyond_doubt = holds || lags_throughout || (equal && skew < kLevel) || (unique && skew + margin < shared);
   // Pictures that loop under other audio are another round. But two muxers may also pack audio differently.
   const bool other_round = evidence.same_audio < 0 && !beyond_doubt && !(equal && skew <= kMargin);
   if ((skew > kMostSkew && !lags_throughout) || other_round ||
       !(evidence.has_equal_picture || unique || equal || holds))
     return std::nullopt;
   const bool in_turn = !holds && skew > std::max(shared, kMargin);
-  const bool replay = in_turn && may_be_replay(one, other, offset);
+  const bool replay = !holds && skew > std::max(shared, kLevel) &&
+                      (*middle > 0s ? may_be_replay(one, other, offset) : may_be_replay(other, one, -offset));
   unique = unique && !(in_turn && (loops(one) || loops(other)));
   return Tie{
       offset,           *middle, beyond_doubt || (unique && equal), unique, equal, replay, evidence.first_dts,
@@ -194,14 +203,14 @@ std::optional<Tie> find_tie(const Side& one, const Side& other, const std::optio
   const Side b{near(other.shot, one.shot, kMostSkew), other.input, other.remuxed};
   if (a.shot.empty() || b.shot.empty()) return std::nullopt;
   const auto by_content = offset_by_content(a, b);
-  auto best = by_content ? tie_at(one, other, *by_content, true, earlier) : std::nullopt;
+  auto best = by_content ? tie_at(one, other, *by_content, earlier) : std::nullopt;
   if (best && best->proved) return best;
 
   const std::int64_t zero = wraps_between(a.shot.front(), b.shot.front());
-  const auto as_stamped = tie_at(one, other, zero, false, earlier);
+  const auto as_stamped = tie_at(one, other, {zero}, earlier);
   if (earlier) {
     const std::int64_t apart = b.shot.front().dts - a.shot.front().dts;
-    const auto as_before = tie_at(one, other, apart + ticks_between(apart, earlier->offset), false, earlier);
+    const auto as_before = tie_at(one, other, {apart + ticks_between(apart, earlier->offset)}, earlier);
     if (as_before && as_before->proved) return as_before;
   }
   // A loop's pictures come once in an input that is little longer than a round. Then a nearer offset fits
@@ -217,7 +226,7 @@ std::optional<Tie> find_tie(const Side& one, const Side& other, const std::optio
   // Equal timestamps that say "no overlap" are likelier than a likeness that would fit in many places.
   if (!a.remuxed && !b.remuxed && offset_on_one_clock(one.shot, other.shot)) return best;
   for (const std::int64_t offset : offsets_by_births(a.shot, b.shot)) {
-    if (const auto tie = tie_at(one, other, offset, false, earlier); beats_best(tie)) best = tie;
+    if (const auto tie = tie_at(one, other, {offset}, earlier); beats_best(tie)) best = tie;
   }
   return best;
 }
@@ -225,8 +234,16 @@ std::optional<Tie> find_tie(const Side& one, const Side& other, const std::optio
 bool is_other_round(const Tie& tie, std::span<const Tie> all, bool doubts_replay) {
   const auto is_as_far = [&](const Tie& other) { return std::chrono::abs(other.skew - tie.skew) < kLevel; };
   auto peers = all | std::views::filter(is_as_far);
-  return (doubts_replay && std::ranges::all_of(peers, &Tie::may_be_replay)) ||
+  return (doubts_replay && std::chrono::abs(tie.skew) > kMargin &&
+          std::ranges::all_of(peers, &Tie::may_be_replay)) ||
          (!tie.unique && std::ranges::any_of(all, &Tie::proved) && std::ranges::none_of(peers, &Tie::proved));
+}
+
+bool is_borne_out(const Tie& tie, std::span<const Tie> all) {
+  return std::ranges::any_of(all, [&](const Tie& other) {
+    return other.proved && !other.may_be_replay &&
+           std::chrono::abs(std::chrono::abs(other.skew) - std::chrono::abs(tie.skew)) < kLevel;
+  });
 }
 
 bool contradict(Shot one, Shot other, std::int64_t offset) { return compare(one, other, offset).refutes(); }

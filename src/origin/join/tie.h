@@ -7,8 +7,9 @@
 //
 // Two shots are *tied* at an offset between their timestamps if their undamaged pictures agree there. A still
 // or a loop agrees at many offsets, and so may a clip that is shown twice. So a tie is *proved* only if
-//  - a picture or a frame of audio comes once in each, and the timestamps are equal, or the shots share 2 s
+//  - a picture or a frame of audio comes once in each, and the timestamps are equal, or the shots share 4 s
 //    more than their births are apart; or
+//  - most of what they share comes once in each, and lasts 2 s more than that, or four times as long; or
 //  - the timestamps are equal, and the births within 0.5 s; or
 //  - the same offset was proved earlier, and the births are as far apart as they were then.
 namespace mixcast::joiner {
@@ -38,6 +39,9 @@ struct Side {
 // Whether a tie without proof lies at another distance than those of `all` between the same two inputs that
 // have it. With `doubts_replay`, one that may be a replay needs another at its distance.
 [[nodiscard]] bool is_other_round(const Tie& tie, std::span<const Tie> all, bool doubts_replay = false);
+
+// A replay and a late input leave the same bytes. Whether one of `all` shows that inputs were that far apart.
+[[nodiscard]] bool is_borne_out(const Tie& tie, std::span<const Tie> all);
 
 // Whether their pictures differ at that offset.
 [[nodiscard]] bool contradict(Shot one, Shot other, std::int64_t offset);

@@ -1,0 +1,61 @@
+// The encoder is killed and started again. Each RTMP connection ends at a message of its own.
+
+#include "base/random.h"
+#include "tests/join/servers.h"
+#include "tests/join/studio.h"
+
+namespace mixcast::testing {
+namespace {
+
+Bytes by_rtmp(const Bytes& show, double start_s) {
+  return filter(
+      fmt::format(
+          "ffmpeg -v error -i - -c copy {} -output_ts_offset {} -mpegts_transport_stream_id {} -f mpegts -",
+          kPrompt, start_s, kRemuxedStreamId),
+      show);
+}
+
+Bytes first_pes_packets(ByteView stream, std::size_t count) {
+  Bytes part;
+  std::size_t end = 0;
+  for (const TsPacket packet : ts_packets(stream)) {
+    if (packet.pes_stream() && count-- == 0) break;
+    part.insert(part.end(), packet.bytes().begin(), packet.bytes().end());
+    if (packet.pid() == kVideoPid || packet.pid() == kSoundPid) end = part.size();
+  }
+  part.resize(end);
+  return part;
+}
+
+class Reconnect : public ::testing::TestWithParam<const char*> {};
+
+TEST_P(Reconnect, TheExportHasAllThatEitherServerGotAndNamesNothing) {
+  const Bytes before = encode({.audio = GetParam()});
+  const Bytes after = encode({.picture = "testsrc=s=160x90:r=25", .audio = GetParam()});
+  const std::array firsts{by_rtmp(before, 0), by_rtmp(before, 3)};
+  const std::array seconds{by_rtmp(after, 0), by_rtmp(after, 0.08), by_rtmp(after, 60)};
+  Random random{1};
+  for (int round = 0; round < 60; ++round) {
+    std::array<std::size_t, 2> ends{600 + random.below(5), 600 + random.below(5)};
+    if (random.chance(0.3)) ends[random.below(2)] -= 200;
+    const auto input = [&](int server, const Bytes& second) {
+      std::vector<Cut> cuts = cuts_of(first_pes_packets(firsts[server], ends[server]));
+      std::ranges::copy(cuts_of(second, 15s), std::back_inserter(cuts));
+      return cuts;
+    };
+    Servers servers;
+    servers.act(input(0, seconds[0]));
+    servers.stand_by(input(1, seconds[round % 3]));
+    const Servers::Export result = servers.exported();
+    SCOPED_TRACE(fmt::format("round {}, ends {} and {}", round, ends[0], ends[1]));
+    EXPECT_FALSE(result.named);
+    const Bytes sent = join({first_pes_packets(firsts[0], std::max(ends[0], ends[1])), seconds[0]});
+    EXPECT_TRUE(essence_of(result.stream, false) == essence_of(sent, false));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(, Reconnect, ::testing::Values(kNoise, "anullsrc=r=48000:cl=mono"),
+                         [](const auto& each) { return each.index == 0 ? "Noise" : "Silence"; });
+
+}  // namespace
+}  // namespace mixcast::testing
