@@ -44,8 +44,7 @@ bool is_only_sound(const ProgramTables& program) {
 
 }  // namespace
 
-Ingest::Ingest(Instant now, int fd, std::function<void(const Cut&)> on_cut,
-               std::function<bool()> writer_is_paused)
+Ingest::Ingest(Instant now, int fd, std::function<void(Cut&)> on_cut, std::function<bool()> writer_is_paused)
     : fd_(fd),
       on_cut_(std::move(on_cut)),
       writer_is_paused_(std::move(writer_is_paused)),

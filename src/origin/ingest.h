@@ -19,7 +19,7 @@ namespace mixcast {
 class Ingest {
  public:
   // `on_cut` sees each cut as soon as it is made. `writer_is_paused` is for a writer that can be asked.
-  Ingest(Instant now, int fd, std::function<void(const Cut&)> on_cut = {},
+  Ingest(Instant now, int fd, std::function<void(Cut&)> on_cut = {},
          std::function<bool()> writer_is_paused = {});
 
   // After every sleep, with whether interest() was ready. It fails, and ends, on input that is not MPEG-TS
@@ -76,7 +76,7 @@ class Ingest {
   void warn_of_losses(Instant now);
 
   int fd_;
-  std::function<void(const Cut&)> on_cut_;
+  std::function<void(Cut&)> on_cut_;
   std::function<bool()> writer_is_paused_;
   Instant last_awake_;
   Instant awake_by_ = kLongAgo;

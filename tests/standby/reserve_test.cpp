@@ -86,7 +86,7 @@ TEST_F(Splicing, FindsTheSamePicturesInAnotherWrapping) {
     remuxed.stream[at] ^= 5;  // Continuity counters.
   read(remuxed, 0, 60);
   publish(show, 0, 40);
-  ASSERT_EQ(splice(), Splice::kLikely);  // They share under 2 s.
+  ASSERT_EQ(splice(), Splice::kExact);
   EXPECT_TRUE(goes_on_with(remuxed.frames(40, 60)));
   read(remuxed, 60, 100);
   publish(show, 0, 80);
@@ -128,6 +128,30 @@ TEST_F(Splicing, WaitsForInputThatHasNotYetReachedSuchAStep) {
   read(show, 95, 140, 1s);
   ASSERT_EQ(splice(), Splice::kExact);
   EXPECT_TRUE(goes_on_with(show.frames(110, 140)));
+}
+
+TEST_F(Splicing, WaitsForLateInputThatLiesBeforeAllThatWasPublishedAroundAStepBack) {
+  std::ranges::copy(film({.first_stamp = 60s}).frames(0, 150), show.stream.begin());
+  read(show, 0, 75, 5s);
+  publish(show, 125, 175);
+  EXPECT_EQ(splice(), Splice::kNotYet);
+  read(show, 75, 200, 5s);
+  ASSERT_EQ(splice(), Splice::kExact);
+  EXPECT_TRUE(goes_on_with(show.frames(175, 200)));
+}
+
+TEST_F(Splicing, PicturesThatTwoTakesHaveBothPublishedAreNoLoop) {
+  SegmentId last = 0;
+  for (const auto& [term, from, to, lag] : {std::tuple{1U, 0, 75, 0s}, {2U, 50, 160, 4s}}) {
+    for (Segment& segment : numbered(show.cuts(show.starts[from], show.starts[to], lag), term, last)) {
+      segment.source.take = TakeId{term};
+      reserve.note_published(segment);
+      last = segment.id;
+    }
+  }
+  read(show, 100, 300);
+  ASSERT_EQ(splice(), Splice::kExact);
+  EXPECT_TRUE(goes_on_with(show.frames(160, 300)));
 }
 
 // As over RTMP, after a handover.
@@ -210,7 +234,7 @@ TEST_F(Splicing, WhatIsPublishedAgainIsCutAsItWasAndOnlyIfTheBytesAreOurs) {
   reserve = {};
   read(show, 0, 60);
   publish(film({.first_stamp = 4s}), 0, 45);
-  ASSERT_EQ(splice(), Splice::kLikely);
+  ASSERT_EQ(splice(), Splice::kExact);
   reserve.step_back(200ms);
   EXPECT_TRUE(goes_on_with(show.frames(45, 60)));
 }
@@ -257,6 +281,24 @@ TEST_F(Splicing, ATieFromBeforeASlateKeepsItsLength) {
   read(ours, 900 - kGop, 1000, 1s);
   ASSERT_EQ(splice(), Splice::kExact);
   EXPECT_TRUE(goes_on_with(ours.frames(900, 1000)));
+}
+
+TEST_F(Splicing, OnlyAStandbyByRtmpTakesOnThePublishedTimestamps) {
+  for (const auto& [start, remuxed] : {std::pair{1s, true}, {100s, true}, {100s, false}}) {
+    reserve = {};
+    const Footage theirs = film({.first_stamp = 30s, .remuxed = true});
+    const Footage ours = film({.first_stamp = start, .remuxed = remuxed});
+    const std::vector<Segment> published = numbered(theirs.cuts(0, theirs.starts[160]), 1);
+    for (std::size_t frame = 0; Cut & cut : ours.cuts(0, ours.stream.size())) {
+      reserve.align_timestamps(cut);
+      reserve.add(cut);
+      if (frame < published.size()) reserve.note_published(published[frame++]);
+      reserve.keep_tie(0s);
+      ASSERT_TRUE(frame == 1 ? !reserve.is_tied() : frame < 150 || reserve.is_tied());
+    }
+    ASSERT_EQ(splice(), Splice::kExact);
+    EXPECT_TRUE(goes_on_with((remuxed ? theirs : ours).frames(160, 300)));
+  }
 }
 
 TEST_F(Splicing, ADeposedOriginGoesOnAfterItsOwnLastFrame) {

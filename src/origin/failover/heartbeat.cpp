@@ -40,7 +40,8 @@ void write_state(Writer& out, const State& state) {
   out.u48(state.receipt.taken);
   out.u16(std::clamp<Duration>(state.viewer_silence, 0s, 1min) / 1ms);
   out.u32(state.acting_term);
-  out.u8(int{state.is_wanted} | int{state.expects_input} << 1 | int{state.end_is_ordered} << 2);
+  out.u8(int{state.is_wanted} | int{state.expects_input} << 1 | int{state.end_is_ordered} << 2 |
+         static_cast<int>(state.match) << 3);
   out.u32(state.accepts);
   out.u64(state.gate);
   out.u48(state.ended.time_since_epoch() / 1ms);
@@ -72,6 +73,7 @@ State read_state(Reader& in) {
   state.viewer_silence = in.u16() * 1ms;
   state.acting_term = in.u32();
   const int more_flags = in.u8();
+  state.match = std::min(static_cast<Match>(more_flags >> 3 & 3), Match::kTied);
   state.is_wanted = (more_flags & 1) != 0;
   state.expects_input = (more_flags & 2) != 0;
   state.end_is_ordered = (more_flags & 4) != 0;

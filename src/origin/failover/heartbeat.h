@@ -15,6 +15,13 @@ enum class Role : std::uint8_t {
   kEnded,    // It has ended the event.
 };
 
+// How a standby's input relates to the published stream (docs/joining.md).
+enum class Match : std::uint8_t {
+  kNone,     // A takeover would go on at a keyframe.
+  kSeeking,  // The two have not run side by side for long enough to tell.
+  kTied,     // A takeover would be exact.
+};
+
 // The gravest thing that keeps a member from serving the event.
 enum class Flaw : std::uint8_t {
   kNone,
@@ -64,6 +71,7 @@ struct State {
   bool is_ending = false;       // It acts, and ends the event with its input, unless it has been replaced.
   bool wants_office = false;    // The organizer has asked for a handover here.
   bool withholds = false;       // It acts, but has neither a partner's receipt nor leave to do without.
+  Match match = Match::kNone;
   bool may_trail = false;  // It acts, but a replaced origin may have published beyond its newest segment.
   MemberId successor{};    // It asks this one to take over.
   Receipt receipt;

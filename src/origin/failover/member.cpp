@@ -88,6 +88,7 @@ void Member::advance(Instant now, const Health& health) {
   State told = state();
   told.receipt = receipt(now);
   told.incomplete = incomplete();
+  told.match = match_ = health.match;
   told.may_trail = may_trail_ = health.may_trail && state().acts();
   told.numbered_in = health.numbered_in;
   told.wants_end = wants_end_;
@@ -233,7 +234,7 @@ bool Member::has_heard_all_since(Instant time) const {
 }
 
 Status Member::status(Instant now) const {
-  Status status = describe(now, election_, partners_.all(), registrar_, copier_);
+  Status status = describe(now, election_, partners_.all(), registrar_, copier_, match_);
   status.input_on_one_disk = !input_is_copied_;
   return status;
 }

@@ -39,6 +39,7 @@ struct Health {
   bool has_finished = false;
   SegmentId witnessed = 0;  // As in Completeness.
   // As in State.
+  Match match = Match::kNone;
   bool may_trail = false;
   std::uint64_t gate = 0;
   Term numbered_in = 0;
@@ -125,6 +126,7 @@ class Member {
   SegmentId last_owed_ = 0;
   bool wants_end_ = false;
   bool end_is_ordered_ = false;
+  Match match_ = Match::kNone;
   bool may_trail_ = false;
   bool input_is_copied_ = true;
 };

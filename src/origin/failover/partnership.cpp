@@ -5,6 +5,7 @@
 namespace mixcast {
 namespace {
 
+using standby::Match;
 using standby::Role;
 using standby::State;
 using Splice = standby::Reserve::Splice;
@@ -12,6 +13,8 @@ using Splice = standby::Reserve::Splice;
 constexpr Duration kTick = 10ms;
 // Input that pauses for this long may have lost frames that a partner got.
 constexpr Duration kInputBreak = 1s;
+// A standby that has no tie by then has another encoder or a still picture, and is as ready as it can be.
+constexpr Duration kTieWait = 5s;
 // For the copy of the predecessor's last segment.
 constexpr Duration kCopyWait = 300ms;
 // A predecessor may have pushed for this long after its last sign of life, or have dated its frames this much
@@ -193,6 +196,11 @@ void Partnership::examine(Instant now) {
   if (!clock || last_birth_ == kLongAgo) return;
   if (!acting()) reserve_.keep_tie(clock->time_since_epoch() - now.time_since_epoch());
   const Instant unbroken_since = std::max(reserve_.oldest_birth(), resumed_);
+  const bool is_new = now - unbroken_since < kTieWait && now - last_birth_ < kInputBreak;
+  health_.match = acting()             ? Match::kNone
+                  : reserve_.is_tied() ? Match::kTied
+                  : is_new             ? Match::kSeeking
+                                       : Match::kNone;
   health_.cover = {*clock - (now - unbroken_since), *clock - (now - last_birth_)};
 }
 

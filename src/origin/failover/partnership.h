@@ -28,6 +28,7 @@ class Partnership final : public Node {
   [[nodiscard]] Instant next_wakeup() const override { return std::min(inner_.next_wakeup(), next_tick_); }
   [[nodiscard]] bool finished() const override { return inner_.finished(); }
 
+  void align_timestamps(Cut& cut) { reserve_.align_timestamps(cut); }
   // Only while !has_cut(): an acting origin that cannot keep up leaves its input where it is bounded.
   void add_cut(Instant now, Cut cut);
   void end_input() { health_.input_ended = true; }

@@ -3,6 +3,7 @@
 #include <ranges>
 #include <set>
 
+#include "media/restamp.h"
 #include "origin/join/resume.h"
 
 namespace mixcast::standby {
@@ -16,6 +17,7 @@ constexpr Duration kAdvisedInterval = 2s;
 // No muxer holds audio back for so long.
 constexpr Duration kAroundSplice = 3s;
 constexpr Duration kTieInterval = 4s;
+constexpr Duration kUntiedInterval = 500ms;
 constexpr std::int64_t kMostBytes = 128 << 20;
 constexpr std::size_t kMostPublished = 4096;
 
@@ -23,6 +25,11 @@ bool begins_picture(const Segment& segment) {
   joiner::PictureIndex index;
   index.add(segment.media, {});
   return !index.pictures().empty();
+}
+
+// Players take a small step back for jitter, and a step ahead of under a second would pass for lost frames.
+bool is_worth_a_leap(std::int64_t ticks) {
+  return ticks < -kTsTicksPerSecond / 4 || ticks >= kTsTicksPerSecond - joiner::kRounding;
 }
 
 // The best tie of that published shot: a proved one, and of a loop's rounds the nearest.
@@ -42,6 +49,17 @@ auto best_tie(const auto& fits, joiner::Shot theirs) {
 }
 
 }  // namespace
+
+void Reserve::align_timestamps(Cut& cut) {
+  if (correction_ != 0) tie_->offset = 0;
+  shift_ += std::exchange(correction_, 0);
+  for (std::size_t at = 0; at < cut.media.size(); at += kTsPacketBytes) {
+    const ByteSpan bytes = ByteSpan{cut.media}.subspan(at, kTsPacketBytes);
+    if (const TsPacket packet{bytes}; packet.pid() == kPatPid) tables_.observe(packet);
+    if (shift_ != 0 && !comes_by_rtmp()) shift_ = 0;
+    if (shift_ != 0) shift_timestamps(bytes, shift_);
+  }
+}
 
 bool Reserve::add(Cut cut, bool by_packets, bool publishing) {
   bool lacks_packets = false;
@@ -72,16 +90,24 @@ bool Reserve::note_published(const Segment& segment) {
 }
 
 void Reserve::keep_tie(Duration offset) {
-  if (published_.empty() || latest_birth_ < tie_sought_ + kTieInterval) return;
+  if (published_.empty() || latest_birth_ < tie_sought_ + (is_tied_ ? kTieInterval : kUntiedInterval)) return;
   tie_sought_ = latest_birth_;
   const Version theirs = version_until(*last_published(), offset);
   const std::vector<joiner::Picture> ours = index_.pictures();
   const std::vector<Fit> fits = fit(theirs, ours);
   const Fit* best = fits.empty() ? nullptr : best_tie(fits, theirs.shots.back().shot);
-  if (best != nullptr && best->tie->proved) tie_ = best->tie;
+  is_tied_ = best != nullptr && best->tie->proved;
+  if (!is_tied_) return;
+  // A tie from before our timestamps last leapt says nothing of them now.
+  const bool is_current = best->ours.back().end == index_.size();
+  if (is_current || shift_ == 0) tie_ = best->tie;
+  const std::int64_t error = ticks_between(best->tie->offset, 0);
+  is_tied_ = is_current && !(comes_by_rtmp() && is_worth_a_leap(error));
+  correction_ = is_current && !is_tied_ ? error : 0;
 }
 
 Reserve::Splice Reserve::splice(Duration offset, Instant fallback, bool same_run) {
+  correction_ = 0;
   std::optional<Reach> furthest;
   for (const Segment* last : same_run ? std::vector{last_published()} : ends_of_versions()) {
     const Reach reach = reach_of(*last, offset);
@@ -177,8 +203,9 @@ Reserve::Version Reserve::version_until(const Segment& last, Duration offset) co
   Version version;
   joiner::PictureIndex index;
   std::vector<std::int64_t> ends;
-  for (const Segment* each : segments) {
-    if (each->joint != Joint::kUnsaid) ends.push_back(index.size());
+  for (TakeId take{}; const Segment* each : segments) {
+    const bool changes_take = each->source && std::exchange(take, each->source.take) != each->source.take;
+    if (each->joint != Joint::kUnsaid || changes_take) ends.push_back(index.size());
     index.add(each->media, each->born.time_since_epoch() - offset);
     version.media.insert(version.media.end(), each->media.begin(), each->media.end());
   }
@@ -238,9 +265,10 @@ std::int64_t Reserve::reach_by_timestamps(std::span<const Fit> fits, joiner::Sho
   std::int64_t shared = -1;
   std::int64_t guessed = -1;
   for (const auto& [theirs, ours, offset, tie] : fits) {
-    if (!tie && theirs.data() != last.data()) continue;
     const std::size_t index =
         joiner::find_picture(ours, theirs.back().dts + offset + kTsTicksPerSecond / 200).index;
+    const bool is_behind = index == ours.size() && ours.back().end == index_.size() && !index_.is_remuxed();
+    if (!tie && theirs.data() != last.data() && !is_behind) continue;
     if (tie || index == ours.size()) {
       const std::int64_t beyond = ours.back().end + (ours.back().end == index_.size());
       shared = std::max(shared, index < ours.size() ? ours[index].begin : beyond);
@@ -263,21 +291,21 @@ Reserve::Reach Reserve::reach_of(const Segment& last, Duration offset) const {
     return *reach;
   }
   const std::int64_t end = reach_by_timestamps(fits, last_shot);
-  Duration
-      lateness{};  // What they have had since the last shot that both have may still be on its way to us.
+  // What they have had since the last shot that both have may still be on its way to us.
+  Duration lateness{};
   std::int64_t earliest = 0;  // By the births, since timestamps that jump in only one input mislead.
   bool fits_last = false;
   for (const Fit& each : fits) {
     fits_last = fits_last || each.theirs.data() == last_shot.data();
     if (!each.tie) continue;
-    lateness = std::clamp<Duration>(each.tie->skew, 0s, kMostSkew);
+    lateness = each.tie->skew;
     if (!each.tie->equal_timestamps)
       earliest = first_born_after(Instant{last.born.time_since_epoch() - offset + each.tie->skew});
   }
   const bool is_placed = best != nullptr && best->ours.back().dts > last_shot.back().dts + best->offset;
   if (end >= 0 && fits_last) return {is_placed ? end : std::max(end, earliest), Splice::kAtKeyframe, last.id};
   // An encoder that has reconnected to us sent nothing here while it fed the other server.
-  const Instant born{last.born.time_since_epoch() - offset + lateness};
+  const Instant born{last.born.time_since_epoch() - offset + std::clamp<Duration>(lateness, 0s, kMostSkew)};
   const bool ran_beside = std::max(end, first_born_after(born - kMostSkew)) < first_born_after(born);
   return {std::max(end, first_born_after(born)), ran_beside ? Splice::kOtherEncoder : Splice::kAtKeyframe,
           last.id};

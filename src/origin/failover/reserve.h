@@ -18,6 +18,10 @@ namespace mixcast::standby {
 // that has come furthest counts. Where our input lacks that picture, or is another encoder's, the splice is
 // at its next keyframe.
 //
+// Each RTMP connection may count its timestamps from its own start. Players stop until the next keyframe
+// where timestamps leap, so a standby with such an input moves them to the published stream's as soon as it
+// has a tie.
+//
 // It owns no socket, clock or thread.
 class Reserve {
  public:
@@ -33,6 +37,8 @@ class Reserve {
                     // it.
   };
 
+  // For each cut as it is read, before it is recorded or added.
+  void align_timestamps(Cut& cut);
   // It keeps the last two minutes, also of what has been polled. Returns whether frames are missing before
   // the cut or, with `by_packets`, anything at all. While we are `publishing`, no cut is too old to be
   // polled.
@@ -42,6 +48,8 @@ class Reserve {
 
   // For a standby to call as often as it likes. `offset` is the event clock less ours.
   void keep_tie(Duration offset);
+  // Whether a takeover would have been exact when keep_tie() last looked.
+  [[nodiscard]] bool is_tied() const { return is_tied_; }
 
   // Moves next() to the first input that has not been published, which may lie before cuts that were polled.
   // `offset` is the event clock less ours. Without any segment to go by, the stream is taken to have got as
@@ -95,6 +103,8 @@ class Reserve {
     std::optional<joiner::Tie> tie;  // Without one, only the timestamps suggest which comes first.
   };
 
+  // Any other input is published byte for byte.
+  [[nodiscard]] bool comes_by_rtmp() const { return tables_.transport_stream_id() == kRemuxedStreamId; }
   [[nodiscard]] const Segment* before(const Segment& segment) const;
   [[nodiscard]] std::vector<const Segment*> ends_of_versions() const;
   [[nodiscard]] Version version_until(const Segment& last, Duration offset) const;
@@ -111,6 +121,10 @@ class Reserve {
   std::optional<Cut> lead_;  // It comes before that cut: see origin/join/resume.h.
   joiner::PictureIndex index_;
   std::optional<joiner::Tie> tie_;  // The latest that was proved.
+  bool is_tied_ = false;
+  std::int64_t shift_ = 0;       // Of our input's timestamps, in ticks.
+  std::int64_t correction_ = 0;  // To that, from the next cut on.
+  ProgramTables tables_;
   EventTime tie_sought_ = EventTime::min();
   Continuity continuity_;
   std::map<SegmentId, Segment> published_;

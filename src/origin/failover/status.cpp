@@ -72,7 +72,7 @@ std::optional<std::string> why_no_failover(Instant now, const State& own, std::s
 }  // namespace
 
 Status describe(Instant now, const Election& election, std::span<const Partner> partners,
-                const Registrar& registrar, const Copier& copier) {
+                const Registrar& registrar, const Copier& copier, Match match) {
   const State& own = election.state();
   Status status{.acting = own.acts(),
                 .term = own.highest_term,
@@ -80,6 +80,9 @@ Status describe(Instant now, const Election& election, std::span<const Partner> 
                 .no_failover = why_no_failover(now, own, partners, registrar),
                 .one_disk = election.clearance().alone()};
   if (!own.acts() && !own.ready()) status.not_ready = explain("this standby", own.flaw);
+  if (own.ready() && match == Match::kSeeking)
+    status.not_ready = "this standby is still matching its input to the published stream";
+  status.tied = own.ready() && match == Match::kTied;
   if (own.withholds) {
     status.withheld =
         "Nothing is being published, since a partner does not confirm that it has stored a copy, and etcd "
@@ -96,6 +99,7 @@ Status describe(Instant now, const Election& election, std::span<const Partner> 
                                                                                  : "gone"});
     if (!partner.alive(now)) continue;
     status.partner_acts = status.partner_acts || partner.state.acts();
+    status.tied = status.tied || (partner.state.ready() && partner.state.match == Match::kTied);
     others_unfit = others_unfit && is_unfit(partner.state);
     if (!trouble.empty()) status.no_copies = fmt::format("from {}: {}", partner.address.to_string(), trouble);
   }
