@@ -27,6 +27,18 @@ Bytes first_pes_packets(ByteView stream, std::size_t count) {
   return part;
 }
 
+TEST(AudioCut, KeepsTheLastAudioBeforeAReconnectionThoughItLiesBehindTheSeam) {
+  const Bytes first = encode({});
+  const Bytes second = encode({.audio = "anoisesrc=r=48000:seed=2"});
+  const Bytes both = join({first_pes_packets(first, 606), second});
+  const std::size_t seam = first_pes_packets(first, 600).size();
+  const joiner::AudioCut cut = joiner::cut_audio(
+      kSoundPid, {ByteView{both}.first(seam), ByteView{both}.subspan(seam)}, {{}, second}, 0);
+  EXPECT_EQ(cut.verdict, joiner::AudioCut::Verdict::kExact);
+  EXPECT_TRUE(essence_of(join({first_pes_packets(first, 600), cut.old_rest, second}), false)[kSoundPid] ==
+              essence_of(both, false).at(kSoundPid));
+}
+
 class Reconnect : public ::testing::TestWithParam<const char*> {};
 
 TEST_P(Reconnect, TheExportHasAllThatEitherServerGotAndNamesNothing) {

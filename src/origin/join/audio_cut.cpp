@@ -210,6 +210,12 @@ std::optional<AudioCut> cut_runs(const Track& old, const Track& next, std::int64
 
 // Both may have a break at the seam, and share what lies on one side of it.
 std::optional<AudioCut> cut_beside_break(Track& old, std::size_t current, Track& next, std::int64_t offset) {
+  // The last audio before the break may lie just behind the seam.
+  old.choose_run(current, kTsTicksPerSecond);
+  if (const std::size_t last = &old.run.back() - old.all.data();
+      last > current && last + 1 < old.all.size() &&
+      ticks_between(old.all[current].time, old.all[last].time) <= kFurthestCut)
+    current = last;
   for (const bool later : {true, false}) {
     old.choose_run(current + later, kTsTicksPerSecond);
     next.choose_run(next.begun() - (!later && next.begun() > 0), kTsTicksPerSecond);

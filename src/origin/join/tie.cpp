@@ -181,7 +181,8 @@ std::optional<Tie> tie_at(const Side& one, const Side& other, Candidate candidat
   // Among pictures that mostly recur, one may be unique only because its round has not come again yet.
   const bool moves = 2 * candidate.uniques > evidence.skews.size();
   const Duration margin = moves ? std::min(kMargin, shared * 3 / 4) : 2 * kMargin;
-  const bool beyond_doubt = holds || lags_throughout || (equal && skew < kLevel) || (unique && skew + margin < shared);
+  const bool beyond_doubt =
+      holds || lags_throughout || (equal && skew < kLevel) || (unique && skew + margin < shared);
   // Pictures that loop under other audio are another round. But two muxers may also pack audio differently.
   const bool other_round = evidence.same_audio < 0 && !beyond_doubt && !(equal && skew <= kMargin);
   if ((skew > kMostSkew && !lags_throughout) || other_round ||
