@@ -90,9 +90,10 @@ function noticeRow({ time_s, text }) {
   return element("li", element("small", new Date(time_s * 1000).toLocaleTimeString([], { hourCycle: "h23" })), text);
 }
 
-function showStandby({ acting, no_failover, no_fit_server, withheld, one_disk, partners }) {
+function showStandby({ acting, no_failover, no_fit_server, withheld, one_disk, tied, partners }) {
   const others = partners.map(({ address, state }) => `${address}: ${state}`).join(", ");
-  show({ "standby-state": `This server ${acting ? "is acting" : "stands by"}${one_disk ? ", with one disk" : ""}. ${others}.`, handover: acting ? "Hand over" : "Take over" });
+  const takeover = no_failover ? "" : ` A takeover would ${tied ? "be exact" : "wait for a keyframe"}.`;
+  show({ "standby-state": `This server ${acting ? "is acting" : "stands by"}${one_disk ? ", with one disk" : ""}. ${others}.${takeover}`, handover: acting ? "Hand over" : "Take over" });
   byId("handover").disabled = Boolean(no_failover);
   byId("force").hidden = !no_fit_server && !withheld;
   byId("standby").hidden = false;

@@ -119,6 +119,7 @@ void ControlRoom::update(const standby::Status& status) {
              {"term", status.term},
              {"no_failover", status.no_failover.value_or("")},
              {"no_fit_server", status.no_fit_server.has_value()},
+             {"tied", status.tied},
              {"withheld", status.withheld.has_value()},
              {"one_disk", status.one_disk || status.input_on_one_disk}};
   for (const auto& partner : status.partners)
