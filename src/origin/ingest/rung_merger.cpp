@@ -117,7 +117,9 @@ void RungMerger::end_transcoded(bool whole) {
 }
 
 void RungMerger::take_transcoded(std::vector<AccessUnit> pictures) {
-  const std::vector<ElementaryStream>& tracks = transcoded_.tables().streams();
+  if (pictures.empty()) return;
+  std::vector<ElementaryStream> tracks = transcoded_.tables().streams();
+  std::erase_if(tracks, [](const ElementaryStream& each) { return each.kind() != Kind::kVideo; });
   for (AccessUnit& picture : pictures) {
     const std::size_t rung = std::ranges::find(tracks, picture.pid, &ElementaryStream::pid) - tracks.begin();
     if (rung >= rungs_.size()) continue;
