@@ -39,6 +39,9 @@ Some senders forget a packet after their latency, and send no drop request. Skip
 It demands both flags in the listener's answer. We set them in the outgoing handshake only. That alone would let libsrt's senders drop what is a
 second old, so the answer also states a latency of 60 s. Tests of outages and closes pass as before. An encoder that shows the agreed latency shows that figure.
 
+That was tried only as far as connecting. When gosrt's own client published, only its first 564 bytes came out, in silence: it gives every message the number 1, and
+we ordered by those. We now order by the packets' numbers.
+
 ## A congested line
 
 Ten seconds of a line at half the bitrate stopped the picture for twice as long as by RTMP. SRT has no congestion control. The encoder sends every new

@@ -58,6 +58,26 @@ bool is_moment(const std::string& text) {
          (std::chrono::year{std::stoi(date[1])} / std::stoi(date[2]) / std::stoi(date[3])).ok();
 }
 
+Result<> check_sources(BroadcastOptions& options) {
+  if (std::ranges::count(options.sources, "srt-caller", &Source::kind) > 1)
+    return fail("--input: only one may have mode=caller");
+  bool has_rtmp = false;
+  for (Source& source : options.sources) {
+    has_rtmp = has_rtmp || source.kind.starts_with("rtmp");
+    if (source.kind != "rtmps") continue;
+    const auto& certificate = options.page.web.certificate;
+    if (!certificate || is_pipe(certificate->chain) || is_pipe(certificate->key))
+      return fail("--input: rtmps:// requires --web-cert and --web-key, as files");
+    source.settings = {"MIXCAST_TLS_CHAIN=" + certificate->chain, "MIXCAST_TLS_KEY=" + certificate->key};
+  }
+  for (const std::string& code : options.plan.languages) {
+    if (!std::regex_match(code, std::regex{"[a-z]{3}"}))
+      return fail("--language: '{}' is not three small letters of ISO 639-2, like eng", code);
+    if (!has_rtmp) return fail("--language is for an RTMP input. MPEG-TS and files name their own languages");
+  }
+  return {};
+}
+
 Result<> check_plan(BroadcastFlags& flags) {
   InputPlan& plan = flags.options.plan;
   for (const int number : plan.programs) {
@@ -93,7 +113,7 @@ Result<> check(BroadcastFlags& flags) {
   for (const std::string& input : flags.inputs) {
     const auto source = Source::parse(input);
     if (!source) return fail("--input: {}", source.error());
-    if (!source->listens() && flags.inputs.size() > 1)
+    if (!source->is_on_network() && flags.inputs.size() > 1)
       return fail("--input: '{}' cannot be one of several", input);
     options.sources.push_back(*source);
     // A script waits for these to finish.
@@ -111,6 +131,7 @@ Result<> check(BroadcastFlags& flags) {
   options.uplink_assumed = options.config.uplink == Rate{};
   if (options.uplink_assumed) options.config.uplink = Rate::kbps(kDefaultUploadKbps);
   return check_writable(options.origin.data)
+      .and_then([&] { return check_sources(options); })
       .and_then([&] { return check_plan(flags); })
       .and_then([&] { return check_link_size(options); })
       .and_then([&] { return check_web(options.page.web); })
@@ -133,6 +154,10 @@ void add_plan_flags(CLI::App& command, BroadcastFlags& flags) {
                   "Take only this program of the input's MPEG-TS; repeat it for a ladder, highest first")
       ->type_name("NUMBER")
       ->transform(decimal(1, UINT16_MAX));
+  command
+      .add_option("--language", flags.options.plan.languages,
+                  "The language of an RTMP input's audio track, such as eng; repeat it for each")
+      ->type_name("CODE");
 }
 
 void add_page_flags(CLI::App& command, WatchPageOptions& page) {
@@ -165,10 +190,11 @@ void add_broadcast_command(CLI::App& app) {
   CLI::App& command =
       *app.add_subcommand("broadcast", "Run an event: take video from OBS, and print the link to share");
   command
-      .add_option(
-          "--input", flags->inputs,
-          "Where video comes from: rtmp://, srt:// or udp://IP:PORT to listen on (repeat it for each), "
-          "a file, 'test' for a test pattern, or '-' for MPEG-TS on stdin")
+      .add_option("--input", flags->inputs,
+                  "Where video comes from: rtmp://, rtmps://, srt:// or udp://IP:PORT to listen on (repeat "
+                  "it for each), "
+                  "srt://HOST:PORT?mode=caller to call, "
+                  "a file, 'test' for a test pattern, or '-' for MPEG-TS on stdin")
       ->type_name("SOURCE")
       ->default_str(fmt::format("{}", fmt::join(kDefaultInputs, ",")));
   command

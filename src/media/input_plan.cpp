@@ -30,6 +30,7 @@ std::vector<std::string> InputPlan::to_words() const {
   for (const int number : programs) words.insert(words.end(), {"program", std::to_string(number)});
   for (const auto [height, kbps] : renditions)
     words.insert(words.end(), {"transcode", fmt::format("{}:{}", height, kbps)});
+  for (const std::string& code : languages) words.insert(words.end(), {"language", code});
   return words;
 }
 
@@ -42,6 +43,8 @@ Result<InputPlan> InputPlan::take_from(std::vector<std::string>& words) {
     if (!rendition) return fail("{}", rendition.error());
     plan.renditions.push_back(*rendition);
   }
+  for (; words.size() >= 2 && words[0] == "language"; words.erase(words.begin(), words.begin() + 2))
+    plan.languages.push_back(words[1]);
   return plan;
 }
 

@@ -22,8 +22,9 @@ struct Rendition {
 
 // What the organizer wants made of the input before the origin gets it.
 struct InputPlan {
-  std::vector<int> programs;          // Those to keep, in order. Empty is all.
-  std::vector<Rendition> renditions;  // Highest first.
+  std::vector<int> programs;           // Those to keep, in order. Empty is all.
+  std::vector<Rendition> renditions;   // Highest first.
+  std::vector<std::string> languages;  // Of RTMP's audio tracks.
 
   // For mixcast-ingest's command line, and back.
   [[nodiscard]] std::vector<std::string> to_words() const;

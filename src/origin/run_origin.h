@@ -5,6 +5,7 @@
 #include "edge/tracker/tracker.h"
 #include "origin/archive/retention.h"
 #include "origin/failover/host/driver.h"
+#include "origin/status/holdup.h"
 #include "platform/os/system.h"
 #include "protocol/mesh/origin.h"
 
@@ -16,6 +17,8 @@ struct WebSide;
 struct InputWait {
   Duration storing{};  // How long the disk takes for a commit, now.
   bool waits_for_number = false;
+  std::optional<Holdup> flaw;
+  std::optional<std::string> ladder_refusal;  // Why some of its programs are no rungs.
 };
 
 struct OriginOptions {

@@ -74,6 +74,19 @@ test("the SRT handshake has the flags that gosrt demands", () =>
     assert.equal(response.readUInt32BE(72) & 0x7b, 0x3b);
   }));
 
+test("an SRT sender that gives all messages one number, as gosrt does, loses nothing", () =>
+  Show.of(async (show) => {
+    const lostOnce = new Set([20, 21, 70]);
+    const { ingest, input } = await connect(show, (bytes) => {
+      if (!isData(bytes)) return true;
+      if (lostOnce.delete(messageNumber(bytes))) return false;
+      bytes[4] &= ~0x20;
+      return bytes.writeUInt16BE(1, 6);
+    });
+    await write(input, packets(200), 2);
+    await until("all has come out", () => ingest.out === packets(200).join(""), 10);
+  }));
+
 test("once an SRT line has needed resends, later ones do not interrupt the output", () =>
   Show.of(async (show) => {
     // Two packets get through only when 50 more have. The listener's own requests go unanswered meanwhile.

@@ -28,10 +28,11 @@ void add_source(std::vector<Handout>& handouts, const Source& source, const Iden
     if (!is_behind_nat(identity)) return handouts.push_back({label, url(outer), secret});
     handouts.push_back(
         {label, url(Address{guess_own_address(listen).ip, source.address.port}.to_string()), secret});
-    // Only SRT is fit for the internet: RTMP shows its key, and UDP has none.
+    // Only these are fit for the internet: RTMP shows its key, and UDP has none.
     if (source.kind == "srt") handouts.push_back({"SRT from afar", url(outer), secret});
+    if (source.kind == "rtmps") handouts.push_back({"OBS from afar", url(outer), secret});
   };
-  if (source.kind == "rtmp") {
+  if (source.kind.starts_with("rtmp")) {
     add("OBS server", "/live", "");
     handouts.push_back({"OBS stream key", key, key});
   }

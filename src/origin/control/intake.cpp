@@ -20,7 +20,7 @@ std::vector<std::string> ingest_words(const std::vector<Source>& sources, const 
   std::ranges::copy(plan.to_words(), std::back_inserter(words));
   for (const Source& source : sources) {
     words.push_back(source.kind);
-    if (source.listens()) words.push_back(source.address.to_string());
+    if (source.is_on_network()) words.push_back(source.address.to_string());
     if (source.kind == "file") words.push_back(source.path);
   }
   return words;
@@ -45,6 +45,8 @@ Result<Intake> Intake::start(const std::vector<Source>& sources, const InputPlan
                      .secrets = {"MIXCAST_STREAM_KEY=" + stream_key, "MIXCAST_STREAM_ID=" + stream_id},
                      .output = intake.video_.writing.get(),
                      .errors = intake.news_.writing.get()};
+  for (const Source& source : sources)
+    std::ranges::copy(source.settings, std::back_inserter(intake.command_.secrets));
   return intake.run_ingest().and_then([&] { return intake.await_ready(); }).map([&] {
     return std::move(intake);
   });

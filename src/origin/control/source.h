@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "base/address.h"
 
@@ -8,12 +9,13 @@ namespace mixcast {
 
 // One --input of `mixcast broadcast`.
 struct Source {
-  std::string kind;  // "rtmp", "srt", "udp", "file", "test" or "stdin".
+  std::string kind;  // "rtmp", "rtmps", "srt", "srt-caller", "udp", "file", "test" or "stdin".
   std::string path;  // A file's.
-  Address address;   // Where the first three listen.
+  Address address;   // Where the first five listen, or call.
+  std::vector<std::string> settings;  // NAME=value, for mixcast-ingest's environment.
 
   static Result<Source> parse(const std::string& text);
-  [[nodiscard]] bool listens() const { return address.port != 0; }
+  [[nodiscard]] bool is_on_network() const { return address.port != 0; }
 };
 
 }  // namespace mixcast

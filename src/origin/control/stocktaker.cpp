@@ -68,7 +68,8 @@ Conditions Stocktaker::conditions(Instant now, const OriginStats& stats, const T
           .data = options_.origin.data.string(),
           .disk_lasts = gauge_.disk_lasts(now),
           .standby = standby_,
-          .holdup = gauge_.holdup(now)};
+          .holdup = gauge_.holdup(now),
+          .ladder_refusal = gauge_.ladder_refusal()};
 }
 
 Conditions::Door Stocktaker::door(Instant now, const Tracker& own) const {

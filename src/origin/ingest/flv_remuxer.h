@@ -14,6 +14,10 @@ namespace mixcast::ingest {
 // FFmpeg would do it, but holds each frame until it has a later one of the other track (journal/player.md).
 class FlvRemuxer {
  public:
+  FlvRemuxer() = default;
+  // One for each audio track, since RTMP has no field for them.
+  explicit FlvRemuxer(std::vector<std::string> languages) : muxer_(std::move(languages)) {}
+
   // The packets for this one message. It fails on what it cannot carry. A malformed frame is left out.
   [[nodiscard]] Result<Bytes> remux(const RtmpMessage& message);
   // The packets of a picture that was still waiting for more.

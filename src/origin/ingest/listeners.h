@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/address.h"
+#include "origin/ingest/encoder_connection.h"
 #include "origin/ingest/stage.h"
 
 namespace mixcast::ingest {
@@ -11,10 +12,19 @@ namespace mixcast::ingest {
 // Serves encoders from a port that is already open. It never returns.
 using Listener = std::function<void()>;
 
-Result<Listener> listen_rtmp(const Address& address, std::string stream_key, Stage& stage);
+Result<Listener> listen_rtmp(const Address& address, std::string stream_key, std::optional<TlsIdentity> tls,
+                             Stage& stage);
 // Callers that give `stream_id`, unless that is empty, are heard however many others call.
 Result<Listener> listen_srt(const Address& address, const std::string& passphrase, std::string stream_id,
                             Stage& stage);
+struct SrtCall {
+  Address encoder;
+  std::string passphrase;
+  std::string stream_id;
+  int latency_ms = 0;
+};
+// For an encoder or a gateway that listens. It calls again whenever it has no connection.
+Listener call_srt(SrtCall call, Stage& stage);
 Result<Listener> listen_udp(const Address& address, Stage& stage);
 
 }  // namespace mixcast::ingest

@@ -12,17 +12,28 @@ namespace mixcast::ingest {
 namespace {
 
 constexpr std::string_view kUsage =
-    "usage: mixcast-ingest [program N]... [transcode HEIGHT:KBPS]... {test | stdin | file PATH | "
-    "{rtmp|srt|udp} IP:PORT ...}";
+    "usage: mixcast-ingest [program N]... [transcode HEIGHT:KBPS]... [language CODE]... {test | stdin | file "
+    "PATH | "
+    "{rtmp|rtmps|srt|srt-caller|udp} IP:PORT ...}";
+
+std::string setting(const char* name, const std::string& otherwise = "") {
+  const char* value = std::getenv(name);
+  return value != nullptr ? value : otherwise;
+}
 
 Result<Listener> listen(const std::string& protocol, const Address& address, Stage& stage) {
   if (protocol == "udp") return listen_udp(address, stage);
-  const char* key = std::getenv("MIXCAST_STREAM_KEY");
-  if (key == nullptr || *key == '\0') return fail("MIXCAST_STREAM_KEY is not set");
-  if (protocol == "rtmp") return listen_rtmp(address, key, stage);
-  const char* id = std::getenv("MIXCAST_STREAM_ID");
-  if (protocol == "srt") return listen_srt(address, key, id != nullptr ? id : "", stage);
-  return fail("{}", kUsage);
+  const std::string key = setting("MIXCAST_STREAM_KEY");
+  if (key.empty()) return fail("MIXCAST_STREAM_KEY is not set");
+  if (protocol == "rtmp") return listen_rtmp(address, key, std::nullopt, stage);
+  if (protocol == "rtmps")
+    return listen_rtmp(address, key, TlsIdentity{setting("MIXCAST_TLS_CHAIN"), setting("MIXCAST_TLS_KEY")},
+                       stage);
+  if (protocol == "srt") return listen_srt(address, key, setting("MIXCAST_STREAM_ID"), stage);
+  if (protocol != "srt-caller") return fail("{}", kUsage);
+  return call_srt({address, setting("MIXCAST_CALL_PASSPHRASE", key), setting("MIXCAST_CALL_STREAMID"),
+                   std::atoi(setting("MIXCAST_CALL_LATENCY").c_str())},
+                  stage);
 }
 
 Result<> serve_encoders(std::span<const std::string> words, Stage& stage) {

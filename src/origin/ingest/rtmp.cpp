@@ -50,8 +50,8 @@ bool same_secret(const std::string& given, const std::string& wanted) {
 }
 
 // Fails with what the encoder should be told.
-Result<> publish(RtmpSession& session, const std::string& who, Stage::Turn& turn) {
-  FlvRemuxer remuxer;
+Result<> publish(RtmpSession& session, const std::string& who, Stage::Turn& turn, const InputPlan& plan) {
+  FlvRemuxer remuxer{plan.languages};
   Instant next_report = kLongAgo;
   const auto tell_of_malformed = [&] {
     const int count = remuxer.take_left_out();
@@ -83,14 +83,20 @@ Result<> publish(RtmpSession& session, const std::string& who, Stage::Turn& turn
   return outcome;
 }
 
-void serve(Fd caller, const std::string& who, const std::string& stream_key, Stage& stage,
-           Strangers& strangers) {
+struct Door {
+  std::string stream_key;
+  std::optional<TlsIdentity> tls;
+};
+
+void serve(Fd caller, const std::string& who, const Door& door, Stage& stage, Strangers& strangers) {
   const int socket = caller.get();
   RtmpSession session{std::move(caller)};
-  const auto key = session.await_publish();
+  const Result<> ready = door.tls ? session.use_tls(*door.tls) : Result<>{};
+  if (!ready) tell_refusal(who, ready.error());
+  const auto key = ready ? session.await_publish() : std::nullopt;
   strangers.remove(socket);
   if (!key) return;
-  if (!same_secret(*key, stream_key)) {
+  if (!same_secret(*key, door.stream_key)) {
     tell_refusal(who, "wrong stream key");
     return session.refuse("Wrong stream key.");
   }
@@ -98,12 +104,12 @@ void serve(Fd caller, const std::string& who, const std::string& stream_key, Sta
   auto turn = stage.claim(who, [&] { session.hang_up(); });
   if (!turn) return session.refuse("Another encoder is already publishing.");
   session.accept();
-  const Result<> outcome = publish(session, who, *turn);
+  const Result<> outcome = publish(session, who, *turn, stage.plan());
   turn.reset();
   if (!outcome) session.refuse(fmt::format("The stream is refused: {}.", outcome.error()));
 }
 
-[[noreturn]] void accept_encoders(const Fd& listening, const std::string& stream_key, Stage& stage) {
+[[noreturn]] void accept_encoders(const Fd& listening, const Door& door, Stage& stage) {
   limit_silence(listening, 1s);
   FairRate calls{kCallsPerSecond};
   for (Strangers strangers;; strangers.hang_up_on_the_late()) {
@@ -113,17 +119,20 @@ void serve(Fd caller, const std::string& who, const std::string& stream_key, Sta
     if (caller.get() < 0 || !calls.take(host_now(), {to_address(from).ip})) continue;
     limit_silence(caller, kDropAfterSilence);
     strangers.add(to_address(from), caller.get());
-    std::thread{serve,      std::move(caller), "RTMP from " + to_address(from).to_string(),
-                stream_key, std::ref(stage),   std::ref(strangers)}
+    std::thread{
+        serve, std::move(caller), (door.tls ? "RTMPS from " : "RTMP from ") + to_address(from).to_string(),
+        door,  std::ref(stage),   std::ref(strangers)}
         .detach();
   }
 }
 
 }  // namespace
 
-Result<Listener> listen_rtmp(const Address& address, std::string stream_key, Stage& stage) {
+Result<Listener> listen_rtmp(const Address& address, std::string stream_key, std::optional<TlsIdentity> tls,
+                             Stage& stage) {
+  const Door door{std::move(stream_key), std::move(tls)};
   return open_port(SOCK_STREAM, address).map([&](const std::shared_ptr<Fd>& port) -> Listener {
-    return [port, stream_key, &stage] { accept_encoders(*port, stream_key, stage); };
+    return [port, door, &stage] { accept_encoders(*port, door, stage); };
   });
 }
 

@@ -6,8 +6,6 @@
 #include <bit>
 
 #include "origin/ingest/socket.h"
-#include "platform/os/backlog.h"
-#include "platform/os/pipe.h"
 
 namespace mixcast::ingest {
 namespace {
@@ -76,14 +74,14 @@ void RtmpSession::refuse(std::string_view why) {
   const std::string_view code = trusted_ ? "NetStream.Failed" : "NetStream.Publish.BadName";
   send_command(AmfWriter{"onStatus", 0}.null().status("error", code, why), kMediaStream);
   if (!trusted_) return;  // It is waiting for this answer.
-  limit_silence(socket_, 1s);
+  limit_silence(connection_.socket(), 1s);
   std::array<std::uint8_t, 16'384> unwanted;
   for (const Instant until = host_now() + 1s; host_now() < until;) {
-    if (recv(socket_.get(), unwanted.data(), unwanted.size(), 0) <= 0) break;
+    if (connection_.read(unwanted) <= 0) break;
   }
 }
 
-void RtmpSession::hang_up() { shutdown(socket_.get(), SHUT_RDWR); }
+void RtmpSession::hang_up() { shutdown(connection_.socket().get(), SHUT_RDWR); }
 
 std::optional<RtmpMessage> RtmpSession::read_media() {
   while (unpacked_.empty()) {
@@ -119,15 +117,11 @@ bool RtmpSession::unpack(const RtmpMessage& aggregate) {
 bool RtmpSession::shake_hands() {
   constexpr std::uint8_t kVersion = 3;
   constexpr std::size_t kBlockBytes = 1536;
-  const int socket = socket_.get();
-  const auto receive = [&](ByteSpan into) {
-    return recv(socket, into.data(), into.size(), MSG_WAITALL) == std::ssize(into);
-  };
   std::array<std::uint8_t, 1 + kBlockBytes> theirs{};
   const std::array<std::uint8_t, 1 + kBlockBytes> ours{kVersion};
   const ByteSpan their_block = ByteSpan{theirs}.last(kBlockBytes);
-  return receive(theirs) && theirs[0] == kVersion && write_all(socket, ours) &&
-         write_all(socket, their_block) && receive(their_block);
+  return connection_.read_all(theirs) && theirs[0] == kVersion && connection_.write(ours) &&
+         connection_.write(their_block) && connection_.read_all(their_block);
 }
 
 std::optional<RtmpMessage> RtmpSession::read() {
@@ -141,13 +135,13 @@ std::optional<RtmpMessage> RtmpSession::read() {
       breakage_ = "its RTMP framing has slipped: " + *error;
       return std::nullopt;
     }
-    if (on_reading) on_reading(unread_bytes(socket_.get()) > 0);
-    const ssize_t count = TEMP_FAILURE_RETRY(recv(socket_.get(), buffer.data(), buffer.size(), 0));
+    if (on_reading) on_reading(connection_.has_unread());
+    const ssize_t count = connection_.read(buffer);
     if (count <= 0) {
       note_end(count < 0 ? errno : 0);
       return std::nullopt;
     }
-    acknowledge_at_once(socket_);
+    acknowledge_at_once(connection_.socket());
     received_ += count;
     if (!trusted_ && received_ > kMaxUntrustedBytes) return std::nullopt;
     // Only for an encoder that has asked. One that has closed may still have seconds of video in its kernel,
@@ -177,11 +171,11 @@ void RtmpSession::note_end(int error) {
 void RtmpSession::send_number(RtmpMessage::Type type, std::uint64_t value, int width) {
   RtmpMessage message{.type = type};
   append_big_endian(message.body, value, width);
-  write_all(socket_.get(), to_chunks(message, 0));
+  connection_.write(to_chunks(message, 0));
 }
 
 void RtmpSession::send_command(const AmfWriter& command, std::uint8_t stream) {
-  write_all(socket_.get(), to_chunks({.type = RtmpMessage::kCommand, .body = command.bytes()}, stream));
+  connection_.write(to_chunks({.type = RtmpMessage::kCommand, .body = command.bytes()}, stream));
 }
 
 }  // namespace mixcast::ingest

@@ -6,8 +6,8 @@
 #include <string>
 
 #include "origin/ingest/amf.h"
+#include "origin/ingest/encoder_connection.h"
 #include "origin/ingest/rtmp_chunks.h"
-#include "platform/os/system.h"
 
 namespace mixcast::ingest {
 
@@ -15,7 +15,9 @@ namespace mixcast::ingest {
 // FFmpeg's own listener will not do, since it takes a stream with any key.
 class RtmpSession {
  public:
-  explicit RtmpSession(Fd socket) : socket_(std::move(socket)) {}
+  explicit RtmpSession(Fd socket) : connection_(std::move(socket)) {}
+  // For RTMPS, before all else.
+  Result<> use_tls(const TlsIdentity& identity) { return connection_.use_tls(identity); }
 
   // Answers the encoder until it asks to publish. Returns the stream key that it gave.
   [[nodiscard]] std::optional<std::string> await_publish();
@@ -45,7 +47,7 @@ class RtmpSession {
   void send_number(RtmpMessage::Type type, std::uint64_t value, int width = 4);
   void send_command(const AmfWriter& command, std::uint8_t stream = 0);
 
-  Fd socket_;
+  EncoderConnection connection_;
   RtmpChunkReader chunks_;
   std::deque<RtmpMessage> unpacked_;
   std::uint64_t received_ = 0;

@@ -100,23 +100,22 @@ std::optional<std::string_view> flaw_of(SRTSOCKET socket) {
   return std::nullopt;
 }
 
-// Puts an encoder's messages back in order, since libsrt keeps it only for those that ask.
+// Puts an encoder's messages back in order, since libsrt keeps it only for those that ask. It goes by
+// their packets' numbers: gosrt gives all messages one number, and a packet that FEC has rebuilt has none.
 class Reorderer {
  public:
-  // A packet that FEC has rebuilt lacks its message's number. But with FEC each message is one packet.
   Reorderer(SRTSOCKET socket, const std::string& who, Stage::Turn& turn, Spool& spool)
       : who_(who),
         turn_(turn),
         spool_(spool),
         clock_(std::max<Duration>(option_of(socket, SRTO_RCVLATENCY) * 1ms, kLeastLatency)),
-        first_packet_(fec_of(socket).empty() ? std::nullopt : std::optional{option_of(socket, SRTO_ISN)}) {}
+        first_packet_(option_of(socket, SRTO_ISN)) {}
 
   void add(const SRT_MSGCTRL& about, ByteView message) {
-    const std::int64_t number = first_packet_ ? about.pktseq - *first_packet_ : about.msgno - 1;
-    const std::int64_t period = first_packet_ ? kPacketNumbers : kMessageNumbers;
-    const std::int64_t ahead = ((number - next_) % period + period) % period;
-    if (ahead > period / 2) return;  // It had been given up.
+    const std::int32_t ahead = packets_between(first_packet_ + next_, about.pktseq);
+    if (ahead < 0) return;  // It had been given up.
     waiting_.try_emplace(next_ + ahead, Message{static_cast<std::uint32_t>(about.pktseq),
+                                                about.msgno,
                                                 static_cast<std::uint32_t>(about.srctime),
                                                 {message.begin(), message.end()}});
     pass_on();
@@ -133,18 +132,20 @@ class Reorderer {
   [[nodiscard]] std::int64_t passed() const { return next_; }
 
  private:
-  static constexpr std::int64_t kMessageNumbers = (1 << 26) - 1;  // They count from 1, and begin again at 1.
-  static constexpr std::int64_t kPacketNumbers = 1LL << 31;
-
   struct Message {
     std::uint32_t packet;
+    int number;
     std::uint32_t timestamp_us;
     Bytes bytes;
   };
 
   void pass_on() {
-    for (; !waiting_.empty() && waiting_.begin()->first == next_; ++next_) {
+    for (; !waiting_.empty() &&
+           (waiting_.begin()->first == next_ || waiting_.begin()->second.number == next_message_);
+         ++next_) {
+      next_ = waiting_.begin()->first;
       const Message message = std::move(waiting_.extract(waiting_.begin()).mapped());
+      next_message_ = message.number + 1;  // Under a small MSS, a message has several packets.
       const bool was_late = clock_.is_late();
       const Instant due = clock_.due(host_now(), message.timestamp_us);
       if (clock_.is_late() != was_late) announce_lateness(STDOUT_FILENO, !was_late);
@@ -162,9 +163,10 @@ class Reorderer {
   Stage::Turn& turn_;
   Spool& spool_;
   JitterClock clock_;
-  const std::optional<int> first_packet_;
+  const int first_packet_;
   std::map<std::int64_t, Message> waiting_;
-  std::int64_t next_ = 0;
+  std::int64_t next_ = 0;  // Counts packets.
+  int next_message_ = 0;
 };
 
 // A read that is blocked at the close throws a message away, so none may block.
@@ -253,24 +255,59 @@ void serve(SRTSOCKET socket, SocketAddress from, Stage& stage) {
   }
 }
 
-Result<SRTSOCKET> listen_on(const Fd& udp, const std::string& passphrase, Door& door) {
-  const SRTSOCKET port = srt_create_socket();
+bool configure(SRTSOCKET port, const std::string& passphrase) {
   // What comes too late to play is still owed to the archive, so nothing is dropped. Then nothing may be held
   // for the latency either: libsrt 1.5.1 would hang for good at a hole that outlasts it.
   // SRTO_NAKREPORT must stay on, or a sender repeats all that is unconfirmed, and swamps its own line.
   const bool off = false;
+  return srt_setsockflag(port, SRTO_PASSPHRASE, passphrase.data(), static_cast<int>(passphrase.size())) ==
+             0 &&
+         srt_setsockflag(port, SRTO_TLPKTDROP, &off, sizeof off) == 0 &&
+         srt_setsockflag(port, SRTO_TSBPDMODE, &off, sizeof off) == 0 &&
+         srt_setsockflag(port, SRTO_FC, &kPacketsInFlight, sizeof kPacketsInFlight) == 0;
+}
+
+// Returns why it got no connection, or nothing after one that it has served.
+std::string call_once(const SrtCall& call, Stage& stage) {
+  const SRTSOCKET socket = srt_create_socket();
+  const SocketAddress to = to_socket_address(call.encoder, call.encoder.is_v4());
+  const bool connected =
+      configure(socket, call.passphrase) &&
+      srt_setsockflag(socket, SRTO_STREAMID, call.stream_id.data(),
+                      static_cast<int>(call.stream_id.size())) == 0 &&
+      srt_setsockflag(socket, SRTO_RCVLATENCY, &call.latency_ms, sizeof call.latency_ms) == 0 &&
+      srt_connect(socket, &to.any, sizeof to) != SRT_ERROR;
+  std::string why{connected ? flaw_of(socket).value_or("")
+                            : srt_rejectreason_str(srt_getrejectreason(socket))};
+  why.empty() ? serve(socket, to, stage) : void(srt_close(socket));
+  return why;
+}
+
+[[noreturn]] void call_forever(const SrtCall& call, Stage& stage) {
+  for (std::string told;; std::this_thread::sleep_for(1s)) {
+    const std::string why = call_once(call, stage);
+    if (std::exchange(told, why) != why && !why.empty())
+      tell(fmt::format("lost the SRT call to {} ({}); it is repeated until it succeeds",
+                       call.encoder.to_string(), why));
+  }
+}
+
+Result<SRTSOCKET> listen_on(const Fd& udp, const std::string& passphrase, Door& door) {
+  const SRTSOCKET port = srt_create_socket();
   const bool listening =
-      srt_setsockflag(port, SRTO_PASSPHRASE, passphrase.data(), static_cast<int>(passphrase.size())) == 0 &&
-      srt_setsockflag(port, SRTO_TLPKTDROP, &off, sizeof off) == 0 &&
-      srt_setsockflag(port, SRTO_TSBPDMODE, &off, sizeof off) == 0 &&
-      srt_setsockflag(port, SRTO_FC, &kPacketsInFlight, sizeof kPacketsInFlight) == 0 &&
-      srt_listen_callback(port, screen_caller, &door) == 0 &&
+      configure(port, passphrase) && srt_listen_callback(port, screen_caller, &door) == 0 &&
       srt_bind_acquire(port, fcntl(udp.get(), F_DUPFD_CLOEXEC, 0)) == 0 && srt_listen(port, 4) == 0;
   if (!listening) return fail("{}", srt_getlasterror_str());
   return port;
 }
 
 }  // namespace
+
+Listener call_srt(SrtCall call, Stage& stage) {
+  srt_startup();
+  srt_setloghandler(nullptr, tell_of_wrong_passphrase);
+  return [call = std::move(call), &stage] { call_forever(call, stage); };
+}
 
 Result<Listener> listen_srt(const Address& address, const std::string& passphrase, std::string stream_id,
                             Stage& stage) {

@@ -130,8 +130,10 @@ void handle_outgoing(int socket, const msghdr& message) {
   const auto packet = Packet::of(message, SIZE_MAX);
   if (!packet) return;
   if (packet->at(kKind) == kHandshake) {
-    if (const auto options = packet->extension(kResponseExtension)) {
-      packet->set(*options + 1, packet->at(*options + 1) | kTimed | (asked.dropping ? kDropping : 0));
+    const auto request = packet->extension(kRequestExtension);
+    if (const auto options = request ? request : packet->extension(kResponseExtension)) {
+      packet->set(*options + 1,
+                  packet->at(*options + 1) | kTimed | (request || asked.dropping ? kDropping : 0));
       packet->set(*options + 2, kStatedLatencyMs << 16 | (packet->at(*options + 2) & 0xffff));
     }
     return;  // Anybody can get a handshake sent to the encoder's address.

@@ -88,6 +88,7 @@ class Stage {
 
   explicit Stage(InputPlan plan = {}) : plan_(std::move(plan)) {}
 
+  [[nodiscard]] const InputPlan& plan() const { return plan_; }
   // Null, and a refusal is told, while another publisher is on. Another thread may call `hang_up`, which
   // must make the turn end soon.
   [[nodiscard]] std::unique_ptr<Turn> claim(const std::string& who, std::function<void()> hang_up);

@@ -58,12 +58,22 @@ void TsMuxer::add_tables() {
     programs.push_back(
         {1 + track, pmt_pid(track), video_pid(track), {{video_pid(track), static_cast<int>(codec)}}});
     for (const auto& [audio_track, audio_codec] : audio_)
-      programs.back().streams.push_back({audio_pid(audio_track), static_cast<int>(audio_codec)});
+      programs.back().streams.push_back(
+          {audio_pid(audio_track), static_cast<int>(audio_codec), descriptors_of(audio_track)});
   }
   add_section(kPatPid, pat_section(kRemuxedStreamId, pat_version_, programs));
   for (const ProgramMap& program : programs) add_section(program.pmt_pid, pmt_section(program, pmt_version_));
   began_ = true;
   tables_due_ = false;
+}
+
+Bytes TsMuxer::descriptors_of(std::uint8_t audio_track) const {
+  constexpr std::uint8_t kLanguage = 0x0a;
+  if (audio_track >= languages_.size()) return {};
+  Bytes descriptor{kLanguage, 4};
+  std::ranges::copy(languages_[audio_track], std::back_inserter(descriptor));
+  descriptor.resize(6);
+  return descriptor;
 }
 
 void TsMuxer::add_section(int pid, ByteView section) {

@@ -13,7 +13,7 @@ class TsMuxer {
  public:
   // As the PMT names them.
   enum class Codec : std::uint8_t { kMp3 = 0x03, kAac = 0x0f, kH264 = 0x1b, kHevc = 0x24 };
-  // Of video, and of audio. Each table then fits one packet.
+  // Of video, and of audio.
   static constexpr std::size_t kMaxTracks = 16;
 
   struct Picture {
@@ -22,6 +22,10 @@ class TsMuxer {
     bool keyframe = false;
     ByteView access_unit;  // Annex B.
   };
+
+  TsMuxer() = default;
+  // Codes of ISO 639-2, by the audio tracks' numbers.
+  explicit TsMuxer(std::vector<std::string> languages) : languages_(std::move(languages)) {}
 
   // Before its first frame. Sooner is better: a player may read only the first PMT.
   // Video and audio number their tracks apart. False if that is one too many.
@@ -36,9 +40,11 @@ class TsMuxer {
   using Tracks = std::map<std::uint8_t, Codec>;
 
   void add_tables();
+  [[nodiscard]] Bytes descriptors_of(std::uint8_t audio_track) const;
   void add_section(int pid, ByteView section);
   void add_pes(int pid, const PesPacket& pes) { append_pes(out_, pid, counters_[pid], pes); }
 
+  std::vector<std::string> languages_;
   Tracks video_;
   Tracks audio_;
   std::map<int, int> counters_;  // By PID.

@@ -175,7 +175,7 @@ std::optional<Holdup> OriginGauge::holdup(Instant now) const {
     return Holdup{"Waiting for a number",
                   "Video comes in, but nothing is being published: it waits for a safe segment number. The "
                   "log says why."};
-  if (!input_.lacks_pictures(now)) return std::nullopt;
+  if (!input_.lacks_pictures(now)) return wait_.flaw;
   return Holdup{"No picture",
                 "The input goes on, but its picture has stopped. Check the encoder's video source.", true};
 }

@@ -58,6 +58,7 @@ class OriginGauge {
   [[nodiscard]] std::optional<Holdup> holdup(Instant now) const;
   // Once a second.
   [[nodiscard]] Vitals vitals(Instant now, const OriginStats& stats);
+  [[nodiscard]] const std::optional<std::string>& ladder_refusal() const { return wait_.ladder_refusal; }
   [[nodiscard]] const InputMeter& input() const { return input_; }
   [[nodiscard]] std::uint64_t disk_free() const { return disk_.free_bytes().value_or(0); }
   [[nodiscard]] std::optional<Duration> disk_lasts(Instant now) const {
