@@ -128,3 +128,11 @@ export async function judge(page, reference) {
     seenShare: shown.length / steps(shown).reduce((sum, { between }) => sum + between, shown.length),
   };
 }
+
+// From the Date.now() `from` on, no picture was lost, the picture never froze, and no silence was as long as a frame of AAC.
+export function assertUnbroken({ lost, freezes, silences, switches }, from) {
+  const since = (list) => list.filter(({ at }) => at > from).map((each) => ({ ...each, at: each.at - from }));
+  const flaws = { lost: since(lost), freezes: since(freezes), silences: since(silences).filter(({ ms }) => ms >= 20) };
+  console.log(JSON.stringify({ switches: since(switches), ...flaws }));
+  assert.deepEqual(flaws, { lost: [], freezes: [], silences: [] });
+}

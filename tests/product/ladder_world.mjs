@@ -21,8 +21,8 @@ export class LadderEdge extends Edge {
   #now = 0;
 
   async answer(url, signal) {
-    const { change, rung: name, max_height = Infinity, switch: first } = Object.fromEntries(url.searchParams);
-    const rung = 1 + RUNGS.findIndex((each, i) => (name ? each.name === name : each.height <= max_height && i + 1 >= this.base));
+    const { change, rung: name, max_height, switch: first } = Object.fromEntries(url.searchParams);
+    const rung = 1 + RUNGS.findIndex((each, i) => (name !== "auto" ? each.name === name : each.height <= (Number(max_height) || Infinity) && i + 1 >= this.base));
     if (change) {
       for (const stream of this.streams) stream.nextRung = rung;
       return { ok: true };

@@ -21,7 +21,7 @@ function cellsOf({ chars }) {
   const indent = text.length - text.trimStart().length;
   return chars.slice(0, text.trimEnd().length).map(({ uchar, penState: { foreground, italics, underline } }, column) => ({
     text: uchar,
-    style: column < indent ? {} : { background: "#000d", color: Reflect.get(COLORS, foreground) ?? foreground, fontStyle: italics ? "italic" : "", textDecoration: underline ? "underline" : "" },
+    style: column < indent ? {} : { background: "#000", color: Reflect.get(COLORS, foreground) ?? foreground, fontStyle: italics ? "italic" : "", textDecoration: underline ? "underline" : "" },
   }));
 }
 

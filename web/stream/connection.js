@@ -22,7 +22,10 @@ import { clockMs, FRAME, FrameSplitter, ladderIn, verifiedSegments } from "./for
  */
 
 const MOST_REFUSAL_BYTES = 8192;
-const CHANGE_RETRY_MS = 2000;
+const CHANGE_RETRY_MS = 4000;
+
+/** @type {(url: string, options: Record<string, string>) => string} URLSearchParams would escape a ticket's "~". */
+const withOptions = (url, options) => `${url}?${Object.entries(options).map(([name, value]) => `${name}=${encodeURIComponent(value)}`).join("&")}`;
 
 /** @param {Uint8Array} bytes */
 const objectIn = (bytes) => Object(JSON.parse(new TextDecoder().decode(bytes)));
@@ -50,34 +53,35 @@ export class Connection {
   #downlink = new Downlink();
   #url;
   #id = ""; // The server's name for a ladder's stream.
-  #askedRung = 0;
+  /** @type {Record<string, string>} */
+  #options;
   #verifier;
   #listener;
 
   /**
    * @param {string} url
+   * @param {Record<string, string>} options
    * @param {Promise<import("./format.js").Verifier>} verifier
    * @param {Listener} listener
    */
-  constructor(url, verifier, listener) {
-    this.#url = url;
+  constructor(url, options, verifier, listener) {
+    [this.#url, this.#options] = [url, options];
     this.#verifier = verifier;
     this.#listener = listener;
     verifier.catch(() => this.close());
-    this.ended = this.#read(url).catch(() => ({ reason: "lost" })).finally(() => this.close());
+    this.ended = this.#read(withOptions(url, options)).catch(() => ({ reason: "lost" })).finally(() => this.close());
   }
 
   close() {
     this.#abort.abort();
   }
 
-  /** @type {(rung: number, name: string) => Promise<void>} The server goes over to that rung at the next switch point. */
-  async changeRung(rung, name) {
-    if (rung === (this.#askedRung || this.rung)) return;
-    this.#askedRung = rung;
-    const url = `${this.#url.split("?")[0]}?${new URLSearchParams({ change: this.#id, rung: name })}`;
-    const answer = await fetch(url, { cache: "no-store", signal: this.#abort.signal }).catch(() => null);
-    if (!answer?.ok) setTimeout(() => (this.#askedRung = 0), CHANGE_RETRY_MS);
+  /** @param {Record<string, string>} options The server goes over to their rung at the next switch point. */
+  async changeRung(options) {
+    if (Object.keys(options).every((name) => options[name] === this.#options[name])) return;
+    this.#options = options;
+    const answer = await fetch(withOptions(this.#url, { change: this.#id, ...options }), { cache: "no-store", signal: this.#abort.signal }).catch(() => null);
+    if (!answer?.ok) setTimeout(() => (this.#options = {}), CHANGE_RETRY_MS);
   }
 
   /** @type {(url: string) => Promise<Refusal>} */

@@ -115,8 +115,8 @@ export class EdgeStream {
 
   /** @type {(site: string, edge: Edge) => Promise<void>} */
   async #connect(site, edge) {
-    const url = `${site}stream/${this.#channel.id}?${Object.entries(this.#owner.query()).map(([name, value]) => `${name}=${encodeURIComponent(value)}`).join("&")}`;
-    const connection = (edge.connection = new Connection(url, verifierFor(Uint8Array.from(this.#channel.channel)), this.#listenerFor(edge)));
+    const url = `${site}stream/${this.#channel.id}`;
+    const connection = (edge.connection = new Connection(url, this.#owner.query(), verifierFor(Uint8Array.from(this.#channel.channel)), this.#listenerFor(edge)));
     const { reason = "lost", retry_ms, edges } = await connection.ended;
     if (edge.connection !== connection) return;
     const backoffMs = Math.min(Math.max(RETRY_MS.least * 2 ** edge.failures++, Number(retry_ms) || 0), RETRY_MS.most);

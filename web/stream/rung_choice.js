@@ -27,9 +27,16 @@ export class RungChoice {
 
   /** 0 without a ladder. */
   get wanted() {
-    const { name, maxHeight, hidden } = this.wish;
-    const named = (hidden && this.#numberOf(AUDIO_RUNG)) || this.#numberOf(name);
-    return named || this.#highest(({ height }, number) => number >= Math.max(this.base, this.#cap) && height <= (maxHeight || Infinity));
+    const { maxHeight } = this.wish;
+    return this.#named || this.#highest(({ height }, number) => number >= Math.max(this.base, this.#cap) && height <= (maxHeight || Infinity));
+  }
+
+  /** @returns {Record<string, string>} The request's options for it. Only a rung that is not named lets a busy server send a lower one. */
+  get options() {
+    const { wanted, wish } = this;
+    const [above, rung] = [this.rungs[wanted - 2], this.rungs[wanted - 1]];
+    if (this.#named || (above && above.height <= rung.height)) return { rung: rung.name };
+    return { rung: "auto", max_height: String(wanted > 1 && wanted === this.#cap ? rung.height : (wish.maxHeight ?? 0)) };
   }
 
   /** @type {(now: number, rung: number, bandwidthKbps: number) => boolean} Returns whether `rung` is too much for the downlink. */
@@ -49,6 +56,10 @@ export class RungChoice {
   advance(now, rung) {
     if (this.#cap <= 1 || rung > this.#cap || now - this.#cappedAt < this.#restMs) return;
     [this.#cap, this.#cappedAt, this.#climbedAt] = [this.#cap - 1, now, now];
+  }
+
+  get #named() {
+    return (this.wish.hidden && this.#numberOf(AUDIO_RUNG)) || this.#numberOf(this.wish.name);
   }
 
   /** @param {string | undefined} name */

@@ -26,7 +26,7 @@ export class Supply {
   #stream;
   #splicer;
   #choice = new RungChoice();
-  #hurries = false; // The rung that is on its way is of no use, so the page does not wait for the edge's next switch point.
+  #overfills = false; // The rung that comes is too much for the downlink.
   /** @type {number | undefined} The switch point at which it last broke a stream off. */
   #cutAt;
   /** @type {Peer | null} */
@@ -65,7 +65,7 @@ export class Supply {
       onSigned: (rung, whole) => this.#peer?.takeWhole(rung, whole),
       onLadder: ({ rungs, base }) => Object.assign(this.#choice, { rungs, base }),
       onBandwidth: (rung, kbps) => {
-        if (this.#choice.noteBandwidth(uptime(), rung, kbps)) this.#hurries = true;
+        if (this.#choice.noteBandwidth(uptime(), rung, kbps)) this.#overfills = true;
         this.#steerRung();
       },
       onChange,
@@ -162,23 +162,24 @@ export class Supply {
 
   /** @returns {Record<string, string>} Where a new stream is to begin, and in which rung. */
   #position() {
-    const [next, { wanted, rungs, wish }] = [this.#splicer.wanted, this.#choice];
-    if (next?.rung === 0) return { from: String(next.id) };
-    if (next && next.id === this.#cutAt && wanted) return { switch: String(next.id), rung: this.#nameOf(wanted) };
-    if (next && this.#nameOf(next.rung)) return { from: String(next.id), rung: this.#nameOf(next.rung) };
-    const height = rungs[wanted - 1]?.height || wish.maxHeight;
-    return height ? { max_height: String(height) } : {};
+    const [next, { options }] = [this.#splicer.wanted, this.#choice];
+    if (!next) return options;
+    const rung = next.id !== this.#cutAt && this.#nameOf(next.rung);
+    return rung ? { from: String(next.id), rung } : { [next.rung ? "switch" : "from"]: String(next.id), ...options };
   }
 
   #steerRung() {
     const { connection } = this.#stream;
     if (!connection?.rung) return;
     this.#choice.advance(uptime(), connection.rung);
-    const { wanted } = this.#choice;
-    if (!wanted) return;
-    this.#hurries = wanted !== connection.rung && (this.#hurries || this.#nameOf(connection.rung) === AUDIO_RUNG);
-    if (this.#hurries && (this.#cutAt = this.#splicer.cut()) !== undefined) this.#stream.reconnect();
-    else connection.changeRung(wanted, this.#nameOf(wanted));
+    const { wanted, options } = this.#choice;
+    this.#overfills &&= wanted > connection.rung;
+    if (!wanted || wanted === connection.rung) return;
+    // What is on its way is of no use then, so the page does not wait for the edge's next switch point.
+    const hurries = this.#overfills || this.#nameOf(connection.rung) === AUDIO_RUNG;
+    if (!hurries || (this.#cutAt = this.#splicer.cut()) === undefined) return void connection.changeRung(options);
+    this.#overfills = false;
+    this.#stream.reconnect();
   }
 
   /** @param {Status} mesh */
