@@ -54,6 +54,19 @@ function tapPictures(cells, heights) {
   addEventListener("playing", ({ target }) => follow(target), { capture: true, once: true });
 }
 
+// Runs in the page. Media Source drops the pictures between an initialization segment and the next keyframe.
+function tapMediaSource() {
+  window.dropped = [];
+  const { appendBuffer } = SourceBuffer.prototype;
+  SourceBuffer.prototype.appendBuffer = function (data) {
+    const head = String.fromCharCode(...new Uint8Array(data).subarray(0, 200));
+    const isNoKeyframe = head.charCodeAt(head.indexOf("trun") + 25) & 1; // In its first sample's flags.
+    if (this.isInitialized && !head.includes("ftyp") && isNoKeyframe) window.dropped.push({ at: Date.now(), count: 1 });
+    this.isInitialized = head.includes("ftyp");
+    appendBuffer.call(this, data);
+  };
+}
+
 // Runs in the page. It notes each silence at the loudspeaker, and the tone's pitch ten times a second.
 function tapAudio() {
   window.audio = { silences: [], pitches: [] };
@@ -83,7 +96,7 @@ function tapAudio() {
 }
 
 export const CHROMIUM = { args: ["--ignore-certificate-errors", "--autoplay-policy=no-user-gesture-required"] };
-export const TAPS = `(${tapPictures})(${NUMBER_BITS}, [${RUNGS.map(({ height }) => height)}]); (${tapAudio})();`;
+export const TAPS = `(${tapPictures})(${NUMBER_BITS}, [${RUNGS.map(({ height }) => height)}]); (${tapMediaSource})(); (${tapAudio})();`;
 
 // `lacks` is a script that takes something away from the browser. Other options are those of Playwright's newPage().
 export async function openLadderPage(browser, url, { lacks = "", ...options } = {}) {
@@ -105,6 +118,10 @@ export async function showsRung(page, name, limitS) {
   }, limitS);
 }
 
+// As the page's own details say.
+export const playsBehind = (page, seconds) => until(`the page is ${seconds} s behind live`, async () => parseFloat(await page.textContent("#behind")) >= seconds);
+export const playsFromMesh = (page) => until("the mesh plays", async () => /supplying/.test(await page.textContent("#neighbors-note")));
+
 export const hearsPitch = (page, hertz) => until(`the tone has ${hertz} Hz`, async () => Math.abs((await page.evaluate(() => window.audio.pitches.at(-1).value)) - hertz) < 30);
 
 const advance = (from, to) => ((to.number - from.number + 1.5 * LOOP) % LOOP) - LOOP / 2;
@@ -112,7 +129,7 @@ const steps = (list) => list.slice(1).map((to, i) => ({ at: to.at, ms: to.at - l
 
 // Asserts that every picture on the screen was exact, and came once and in order. Returns what else there is to say.
 export async function judge(page, reference) {
-  const record = await page.evaluate(() => ({ shown: window.shown, decoded: window.decoded, ...window.audio }));
+  const record = await page.evaluate(() => ({ shown: window.shown, decoded: window.decoded, dropped: window.dropped, ...window.audio }));
   const isVideoElement = record.decoded.length === 0;
   // A <video> can be read only after it has shown a picture, and may by then have the next.
   const shown = record.shown.slice(0, -3).filter((picture, i, all) => !isVideoElement || picture.hash !== all[i - 1]?.hash);
@@ -122,7 +139,7 @@ export async function judge(page, reference) {
   return {
     switches: steps(shown).filter(({ from, to }) => from.rung !== to.rung).map(({ at, ms, between, to }) => ({ at, ms, rung: RUNGS[to.rung].name, unseen: between })),
     // A decoded picture whose time has passed is not drawn. One that was never decoded is lost.
-    lost: steps(record.decoded.slice(0, -3)).map(({ at, between }) => ({ at, count: between })).filter(({ count }) => count !== 0),
+    lost: steps(record.decoded.slice(0, -3)).map(({ at, between }) => ({ at, count: between })).filter(({ count }) => count !== 0).concat(record.dropped),
     freezes: steps(shown).filter(({ ms }) => ms > 200).map(({ at, ms }) => ({ at, ms })),
     silences: record.silences.map(({ at, value }) => ({ at, ms: Math.round(value) })),
     seenShare: shown.length / steps(shown).reduce((sum, { between }) => sum + between, shown.length),

@@ -7,9 +7,11 @@ import { until } from "./harness.mjs";
 import { Internet } from "./internet.mjs";
 import { RUNG_FLAGS } from "./ladder.mjs";
 import { CHROMIUM, openLadderPage, prepareLadder, sendLadder } from "./ladder_page.mjs";
+import { Pair } from "./pair.mjs";
 
 export const WIDE_KBPS = 20_000;
-export const ORIGIN_FLAGS = ["--no-port-mapping", "--upload-kbps", 100_000, ...RUNG_FLAGS];
+export const NARROW_KBPS = 700; // Only the smallest rung fits.
+const ORIGIN_FLAGS = ["--no-port-mapping", "--upload-kbps", 100_000, ...RUNG_FLAGS];
 
 export class Stage {
   /** The hashes of the true pictures, for judge(). */
@@ -33,6 +35,16 @@ export class Stage {
     this.reference = await prepareLadder(show);
     await show.broadcast("--input", `udp://${show.origin}:5000`, ...ORIGIN_FLAGS, ...flags);
     sendLadder(show, [show.origin]);
+  }
+
+  // The same from two servers, of which one stands by.
+  async broadcastInPair() {
+    const pair = new Pair(this.#show);
+    pair.startEtcd();
+    this.reference = await prepareLadder(this.#show);
+    for (const index of pair.hosts.keys()) await pair.start(index, ...ORIGIN_FLAGS);
+    sendLadder(this.#show, pair.hosts);
+    return pair;
   }
 
   async edge(name) {

@@ -10,7 +10,7 @@ import { hasWasm, launchChromium, says } from "./browser.mjs";
 import { popOn, rollUpInCc3, withCaptions } from "./captions.mjs";
 import { Show, sleep, until } from "./harness.mjs";
 import { RUNG_FLAGS, RUNGS } from "./ladder.mjs";
-import { assertUnbroken, CHROMIUM, hearsPitch, judge, openLadderPage, prepareLadder, sendLadder, showsRung } from "./ladder_page.mjs";
+import { assertUnbroken, CHROMIUM, hearsPitch, judge, openLadderPage, playsFromMesh, prepareLadder, sendLadder, showsRung } from "./ladder_page.mjs";
 
 const PHONE = { viewport: { width: 360, height: 700 }, isMobile: true, hasTouch: true, userAgent: "Android Mobile" };
 const PERIOD = 60; // Pictures, after which the next caption begins.
@@ -31,7 +31,7 @@ const offered = (page, id) => page.locator(`#${id} option`).allTextContents();
 
 async function byKeyboard(page, reference) {
   const press = async (...keys) => { for (const key of keys) await page.keyboard.press(key); };
-  await until("the mesh plays", () => page.evaluate(() => /supplying/.test(document.querySelector("#neighbors-note").textContent)));
+  await playsFromMesh(page);
   await showsRung(page, "large");
   await until("it offers captions", async () => (await offered(page, "captions")).join() === "Off,CC1,CC3");
   assert.deepEqual([await offered(page, "language"), await page.textContent("#caption-rows")], [["English", "Français"], ""]);

@@ -17,7 +17,7 @@ const HURRY = 0.15; // The viewer changes its pace by up to a tenth.
 const DAWDLE = 0.1;
 // A muxer may gather audio into batches. Each comes up to a picture late, and a tenth of its length later still while the
 // viewer slows down. Without a cushion of this share of a batch, each would leave a hole.
-const BATCH_CUSHION = 0.35;
+const BATCH_CUSHION = 0.5;
 const UNBATCHED_MS = 50;
 // Sound needs more time than a picture. Up to 60 ms of lag go unnoticed (EBU R 37); a third is left for errors.
 const SOUND_MAY_LAG_MS = 40;

@@ -5,6 +5,7 @@ import { uptime } from "../time.js";
 import { join } from "./bytes.js";
 import { FrameReader } from "./frame_reader.js";
 import { isOverdue, OLDEST_MS } from "./gate.js";
+import { releasePicturesAtResize } from "./held_pictures.js";
 import { loadMpegts, playsAudio, playsVideo } from "./media_source.js";
 import { Remuxer } from "./remuxer.js";
 import { VideoPlayer } from "./video_player.js";
@@ -31,6 +32,8 @@ class Run {
   #formats = null; // Of the tracks that mpegts.js has been told of.
   #leastMs = Infinity; // The earliest timestamp, which mpegts.js makes the timeline's zero.
   #spentMs = -Infinity; // The last of what is repeated or too old.
+  #lastDts = NaN;
+  keyStepMs = 0; // From the picture before the last keyframe to that.
   frames;
   expectsAudio;
   over = false;
@@ -69,7 +72,9 @@ class Run {
     return join([tables, ...frames.map((frame) => this.#remuxer.frame(frame))]);
   }
 
-  #note({ pts, dts = pts, repeated, bornAt }) {
+  #note({ kind, key, pts, dts = pts, repeated, bornAt }) {
+    if (key) this.keyStepMs = dts - this.#lastDts;
+    if (kind === "picture") this.#lastDts = dts;
     this.#leastMs = Math.min(this.#leastMs, dts);
     if (repeated || isOverdue(bornAt)) this.#spentMs = Math.max(this.#spentMs, pts);
   }
@@ -249,6 +254,8 @@ export class MsePlayer extends VideoPlayer {
     for (const event of [mpegts.Events.LOADING_COMPLETE, mpegts.Events.ERROR]) {
       this.#source.on(event, () => (run.over = true));
     }
+    const source = this.#source;
+    source.on(mpegts.Events.MEDIA_INFO, () => releasePicturesAtResize(source, () => run.keyStepMs));
     this.#source.attachMediaElement(this.element);
     this.#source.load();
   }
