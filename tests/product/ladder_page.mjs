@@ -104,6 +104,7 @@ export async function openLadderPage(browser, url, { lacks = "", ...options } = 
   await page.addInitScript(TAPS + lacks);
   page.errors = [];
   page.on("pageerror", (error) => page.errors.push(error.stack));
+  page.on("request", (request) => request.url().includes("/stream/") && console.log(Date.now(), request.url().replace(/\w{64}/, "")));
   await page.goto(url);
   return page;
 }

@@ -1,5 +1,7 @@
 // A ladder on the air behind real edges, 80 ms from a home with a real Chromium. Call isolate() first.
 import { execSync } from "node:child_process";
+import { copyFileSync } from "node:fs";
+import { join } from "node:path";
 
 import { launchChromium } from "./browser.mjs";
 import { startEdge } from "./edges.mjs";
@@ -43,6 +45,7 @@ export class Stage {
     pair.startEtcd();
     this.reference = await prepareLadder(this.#show);
     for (const index of pair.hosts.keys()) await pair.start(index, ...ORIGIN_FLAGS);
+    copyFileSync(join(this.#show.folder, "key"), join((this.#show.data = this.#show.folder), "event.key")); // For the edges' credentials.
     sendLadder(this.#show, pair.hosts);
     return pair;
   }

@@ -24,9 +24,9 @@ test("an edge's death and a handover go unnoticed, and a failover shows no wrong
     const stage = new Stage(show);
     const pair = await stage.broadcastInPair();
     const first = await stage.edge("first");
+    await stage.edge("second");
     const pages = [await stage.fan(first), await stage.fan(first, { udp: false })];
     await playsFromMesh(pages[0]);
-    await stage.edge("second");
     for (const page of pages) await playsBehind(page, 2.5);
 
     const from = Date.now();
