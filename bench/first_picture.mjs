@@ -1,7 +1,8 @@
-// [JOINS=7] [LINES=80:20000,...] [FRONTS=own,h2,plain] [SERVER=broadcast|edge|both] [WATCH_S=0] tests/product/run build bench/first_picture.mjs
+// [JOINS=7] [LINES=80:20000,...] [FRONTS=own,h2,plain] [SERVER=broadcast|edge|both] [WATCH_S=0] [LADDER=1] tests/product/run build bench/first_picture.mjs
 //
 // From opening the link to a moving picture, in a real Chromium with an empty cache, behind a NAT and with 0.5% loss.
 // A line is an RTT in ms and a downlink in kbit/s. The stream is 720p at 2.5 Mbit/s, with a keyframe each second.
+// With LADDER it is the second rung of four, and the one that the player's size asks for.
 // The front is the server's own HTTPS, nginx with HTTP/2 before it, or plain HTTP.
 // With SERVER=edge, the page and the stream come from an edge. With SERVER=both, only the stream does.
 // With WATCH_S, each joiner stays that long, and also reports when it let the HTTP stream go, and its longest freeze.
@@ -13,7 +14,9 @@ import { credentialFor } from "../tests/product/edges.mjs";
 import { Show, sleep, until } from "../tests/product/harness.mjs";
 import { Internet, isolate } from "../tests/product/internet.mjs";
 
-const { JOINS = 7, LINES = "80:20000", FRONTS = "own,h2,plain", SERVER = "broadcast", WATCH_S = 0 } = process.env;
+const { JOINS = 7, LINES = "80:20000", FRONTS = "own,h2,plain", SERVER = "broadcast", WATCH_S = 0, LADDER } = process.env;
+const RUNGS = LADDER ? [[1080, 5800], [720, 2300], [480, 1000], [360, 450]] : [[720, 2300]];
+const forRungs = (words) => RUNGS.map(words).join(" ");
 isolate();
 
 // Runs in the page. A picture counts once it is drawn and no curtain covers it.
@@ -43,11 +46,12 @@ async function stage(show, front, [roundTripMs, kbps]) {
   const [server, home] = [await internet.home({ nat: "none" }), await internet.home({ uplinkKbps: 5000 })];
   shell(`PATH=$PATH:/usr/sbin tc qdisc add dev home${home.ip.split(".")[2]} root tbf rate ${kbps}kbit burst 6400 latency 200ms`);
   shell("openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=test -keyout key.pem -out chain.pem");
-  shell("ffmpeg -f lavfi -i testsrc2=size=1280x720:rate=30 -f lavfi -i sine=r=48000 -t 8 -c:v libx264 -preset veryfast -tune zerolatency -g 30 -b:v 2300k -maxrate 2300k -bufsize 2300k -c:a aac clip.flv");
+  const video = forRungs(([height, rate], i) => `-map 0 -filter:v:${i} scale=-2:${height} -b:v:${i} ${rate}k -maxrate:v:${i} ${rate}k -bufsize:v:${i} ${rate}k`);
+  shell(`ffmpeg -f lavfi -i testsrc2=size=1280x720:rate=30 -f lavfi -i sine=r=48000 -t 8 ${video} -map 1 -c:v libx264 -preset veryfast -tune zerolatency -g 30 -sc_threshold 0 -c:a aac clip.mkv`);
   Object.assign(show, { origin: server.ip, enter: server.enter });
   const flags = { own: ["--web-cert", "chain.pem", "--web-key", "key.pem"], h2: ["--web", "127.0.0.1:8080", "--web-url", `https://${server.ip}/`], plain: [] }[front];
   const origin = await show.broadcast("--input", "-", "--upload-kbps", 100_000, "--no-port-mapping", ...flags);
-  show.ffmpeg("-re -stream_loop -1 -i clip.flv -c copy -muxdelay 0 -pes_payload_size 0 -f mpegts -flush_packets 1 -", { stdio: ["ignore", origin.child.stdin, "pipe"] });
+  show.ffmpeg(`-re -stream_loop -1 -i clip.mkv -map 0 ${forRungs((_, i) => `-program st=${i}:st=${RUNGS.length}`)} -c copy -muxdelay 0 -pes_payload_size 0 -f mpegts -flush_packets 1 -`, { stdio: ["ignore", origin.child.stdin, "pipe"] });
   writeFileSync(`${show.folder}/nginx.conf`, `daemon off; master_process off; pid pid; events {}
     http { access_log off; proxy_temp_path t; client_body_temp_path t; server { listen 443 ssl http2; ssl_protocols TLSv1.3; ssl_buffer_size 4k;
       ssl_certificate chain.pem; ssl_certificate_key key.pem; location / { proxy_pass http://127.0.0.1:8080; proxy_buffering off; } } }`);

@@ -49,11 +49,13 @@ export async function launchChromium(show, home, { args = ["--ignore-certificate
 }
 
 // Playwright drives only a Firefox of its own making. This page has the same evaluate() and textContent().
-export async function openInFirefox(show, url, home) {
+// `script` runs before the page's own, and `prefs` are those of about:config.
+export async function openInFirefox(show, url, home, { script, prefs } = {}) {
   const release = Number(execSync("firefox-esr --version").toString().match(/\d+/));
   if (release < 144) throw new Error(`Firefox ${release} cannot join the mesh: install Debian's security updates`);
   const browser = await require("puppeteer-core").launch({
     product: "firefox",
+    extraPrefsFirefox: prefs,
     protocol: "webDriverBiDi",
     executablePath: installAt(show, home, pathOf("firefox-esr")),
     debuggingPort: await portInto(show, home),
@@ -61,6 +63,7 @@ export async function openInFirefox(show, url, home) {
   show.atEnd(() => browser.close());
   const page = await browser.newPage();
   await installProbe({ addInitScript: page.evaluateOnNewDocument.bind(page) });
+  if (script) await page.evaluateOnNewDocument(script);
   await page.goto(url);
   return Object.assign(page, { textContent: (selector) => page.$eval(selector, (element) => element.textContent) });
 }

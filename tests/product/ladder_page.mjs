@@ -102,9 +102,9 @@ export const TAPS = `(${tapPictures})(${NUMBER_BITS}, [${RUNGS.map(({ height }) 
 export async function openLadderPage(browser, url, { lacks = "", ...options } = {}) {
   const page = await browser.newPage({ viewport: { width: 720, height: 560 }, ...options });
   await page.addInitScript(TAPS + lacks);
-  page.errors = [];
+  Object.assign(page, { errors: [], requests: [] });
   page.on("pageerror", (error) => page.errors.push(error.stack));
-  page.on("request", (request) => request.url().includes("/stream/") && console.log(Date.now(), request.url().replace(/\w{64}/, "")));
+  page.on("request", (request) => request.url().includes("/stream/") && page.requests.push({ at: Date.now(), url: request.url() }));
   await page.goto(url);
   return page;
 }
