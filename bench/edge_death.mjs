@@ -30,5 +30,5 @@ await Show.of(async (show) => {
     rows.push({ "lost pictures": both(lost), "frozen ms": both(freezes), "silent ms": both(silences), switches: switches.length, "asked after ms": asked?.at - killed, state: await page.getAttribute("body", "data-state") });
   }
   console.log("All pictures were exact and in order. In the 20 s before / after the death:");
-  console.table(rows);
+  for (const row of rows) console.log(JSON.stringify(row));
 });

@@ -7,7 +7,7 @@ import { AUDIO_RUNG, RungChoice } from "./rung_choice.js";
 import { Splicer, STREAM_DELAY_MS } from "./splicer.js";
 
 /**
- * @typedef {{state: string, connected?: boolean, playsStreamed?: boolean, unheardMs?: number, neighbors?: number, rungs?: {name: string, height: number}[]}} Status A viewer's, as peer.js has it.
+ * @typedef {{state: string, connected?: boolean, playsStreamed?: boolean, edgeIsLost?: boolean, unheardMs?: number, neighbors?: number, rungs?: {name: string, height: number}[]}} Status A viewer's, as peer.js has it.
  * @typedef {Uint8Array & {id: bigint, keyframe: boolean, rung?: number, audioOnly?: boolean, ageMs: number, sentMs: number}} Labeled
  * @typedef {EventTarget & {openVideo(): ReadableStream<Labeled>, takeWhole(rung: number, whole: Uint8Array): void, setLeastDelay(ms: number): void, status: Status}} Peer
  */
@@ -183,8 +183,8 @@ export class Supply {
   }
 
   /** @param {Status} mesh */
-  #isCutOff({ unheardMs = Infinity }) {
-    return unheardMs > CUT_OFF_MS;
+  #isCutOff({ unheardMs = Infinity, edgeIsLost }) {
+    return unheardMs > CUT_OFF_MS || Boolean(edgeIsLost);
   }
 
   /** @param {Status} mesh */

@@ -274,6 +274,17 @@ void Switchboard::describe_ourselves(Instant now, Channel& channel) {
 void Switchboard::repeat(Instant now, Channel& channel) {
   if (channel.ours && !channel.theirs) return describe_ourselves(now, channel);
   if (channel.address.browser || channel.unanswered_since > now - kPingAfter) return;
+  ping(now, channel);
+}
+
+Instant Switchboard::probe(Instant now, const Address& host) {
+  Channel* channel = find(host);
+  if (channel == nullptr || !channel->open) return kLongAgo;
+  if (now >= channel->repeat_at) ping(now, *channel);
+  return channel->heard;
+}
+
+void Switchboard::ping(Instant now, Channel& channel) {
   channel.repeat_at = now + kRepeatInterval / 2;
   connections_.send(channel.id, std::array{static_cast<std::uint8_t>(rtc::Signal::kPing)});
 }

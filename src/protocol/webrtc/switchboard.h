@@ -57,6 +57,8 @@ class Switchboard {
   // False behind a symmetric NAT: no channel to a browser has opened, and either several have answered a
   // call, or two trackers see one connection at different ports.
   [[nodiscard]] bool reaches_browsers() const { return reached_browser_ || unreached_ < kUnreachedLimit; }
+  // Pings a host, unless it just has. Returns when that host was last heard.
+  Instant probe(Instant now, const Address& host);
   // Call it at least every 50 ms.
   void tick(Instant now);
 
@@ -105,6 +107,7 @@ class Switchboard {
   void pass_on(const rtc::Errand& errand);
   void describe_ourselves(Instant now, Channel& channel);
   void repeat(Instant now, Channel& channel);
+  void ping(Instant now, Channel& channel);
   void send_if_open(const Address& to, ByteView message);
   void close(const Channel& channel);
   [[nodiscard]] bool is_over(Instant now, const Channel& channel) const;

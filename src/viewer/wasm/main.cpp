@@ -5,6 +5,7 @@
 #include "protocol/mesh/viewer.h"
 #include "protocol/webrtc/switchboard.h"
 #include "viewer/player/showing.h"
+#include "viewer/wasm/edge_watch.h"
 #include "viewer/wasm/stream_backing.h"
 
 #define FROM_WORKER(name) extern "C" __attribute__((import_module("worker"), import_name(#name)))
@@ -20,7 +21,8 @@ FROM_WORKER(buffered) std::size_t worker_buffered(int connection);
 FROM_WORKER(fetch) void worker_fetch(int request, const char* path, std::size_t size);
 FROM_WORKER(video) void worker_video(int stream, const std::uint8_t* media, std::size_t size);
 FROM_WORKER(videoEnd) void worker_video_end(int stream);
-FROM_WORKER(status) void worker_status(const char* json, std::size_t size, bool plays_streamed);
+FROM_WORKER(status)
+void worker_status(const char* json, std::size_t size, bool plays_streamed, bool edge_is_lost);
 FROM_WORKER(event) void worker_event(const char* json, std::size_t size);
 
 // There is one thread, and it never exits.
@@ -112,6 +114,7 @@ class Peer {
   }
   void handle_message(ConnectionId id, ByteSpan message) {
     const Instant now = read_clock();
+    edge_.note_datagram(now, message.size());
     if (const auto from = switchboard_.handle_message(now, id, message))
       viewer_.handle_datagram(now, {.from = *from, .bytes = message, .arrived = now});
   }
@@ -162,6 +165,10 @@ class Peer {
   void tend(Instant now) {
     next_tend_ = now + kTendInterval;
     switchboard_.tick(now);
+    const bool was_lost = edge_.is_lost(now);
+    edge_.tick(now, viewer_.trackers(), switchboard_);
+    stream_.set_edge_is_lost(edge_.is_lost(now));
+    if (edge_.is_lost(now) && !was_lost) next_status_ = now;
     showing_.set_ladder(viewer_.trackers().level().ladder);
     viewer_.set_reaches_browsers(switchboard_.reaches_browsers());
     if (now >= next_stats_) {
@@ -178,10 +185,11 @@ class Peer {
   void tell_status(Instant now) {
     next_status_ = now + kStatusInterval;
     const std::string status = showing_.status_json(now);
-    worker_status(status.data(), status.size(), stream_.is_played(now));
+    worker_status(status.data(), status.size(), stream_.is_played(now), edge_.is_lost(now));
   }
 
   Viewer viewer_;
+  EdgeWatch edge_;
   StreamBacking stream_{viewer_};
   std::optional<safety::Client> net_;
   WorkerConnections connections_;

@@ -13,8 +13,11 @@ class StreamBacking {
 
   void set_least_delay(Duration least) { least_delay_ = least; }
 
+  // Its suppliers then have nothing to give.
+  void set_edge_is_lost(bool lost) { edge_is_lost_ = lost; }
+
   void take(Instant now, Rung rung, ByteView whole) {
-    if (rung != viewer_.channel().rung || supplied_lanes() >= kEnoughLanes) return;
+    if (rung != viewer_.channel().rung || (supplied_lanes() >= kEnoughLanes && !edge_is_lost_)) return;
     Reader in{whole};
     auto body = Body::read(viewer_.channel(), in);
     if (!body) return;
@@ -44,6 +47,7 @@ class StreamBacking {
 
   Viewer& viewer_;
   Duration least_delay_{};
+  bool edge_is_lost_ = false;
   Instant taken_ = kLongAgo;
 };
 

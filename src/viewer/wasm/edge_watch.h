@@ -1,0 +1,42 @@
+#pragma once
+
+#include "protocol/tracking/client/tracker_client.h"
+#include "protocol/webrtc/switchboard.h"
+
+namespace mixcast {
+
+// Tells an edge's death from a pause of the encoder. In both, video stops while the neighbors still answer.
+// But only after a death should a whole shard turn to the HTTP stream. So when video stops, it pings the
+// edge.
+class EdgeWatch {
+ public:
+  void note_datagram(Instant now, std::size_t bytes) {
+    if (bytes >= kLeastVideoBytes) suspect_at_ = now + kDry;
+  }
+
+  // At least every 50 ms.
+  void tick(Instant now, const TrackerClient& trackers, browser::Switchboard& switchboard) {
+    const auto edge = trackers.edge();
+    if (now < suspect_at_ || !edge) return;
+    if (switchboard.probe(now, edge->address) > suspect_at_) {
+      suspect_at_ = kNever;
+    } else if (now - suspect_at_ > std::min(trackers.last_round_trip(), kLongestRoundTrip) + kMargin) {
+      suspect_at_ = kNever;
+      lost_at_ = now;
+    }
+  }
+
+  [[nodiscard]] bool is_lost(Instant now) const { return now - lost_at_ < kRejoining; }
+
+ private:
+  static constexpr std::size_t kLeastVideoBytes = 600;
+  static constexpr Duration kDry = 150ms;
+  static constexpr Duration kMargin = 200ms;  // For a second ping.
+  static constexpr Duration kLongestRoundTrip = 400ms;
+  static constexpr Duration kRejoining = 4s;
+
+  Instant suspect_at_ = kNever;
+  Instant lost_at_ = kLongAgo;
+};
+
+}  // namespace mixcast
