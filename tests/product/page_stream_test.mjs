@@ -30,6 +30,15 @@ for (const meshDelayMs of [300, 900, 1900]) {
   });
 }
 
+story("a large first keyframe waits for the video behind it", async (world) => {
+  const edge = world.edges.a;
+  const late = (id) => (id < 2517 ? Buffer.of() : Buffer.concat(Array.from({ length: id === 2517 ? 17 : 1 }, (_, i) => frame(4, signedSegment(id - i))).reverse()));
+  edge.segment = (id) => (id === 2500 ? frame(4, signedSegment(id, { media: Buffer.alloc(60_000) })) : late(id));
+  world.open("a");
+  await world.run(1000);
+  assert.ok(world.played[1].atMs - world.played[0].atMs <= FRAME_MS + 20);
+});
+
 story("a viewer that reaches nobody stays on the stream", async (world) => {
   world.open("a");
   await world.run(30_000);
@@ -71,6 +80,18 @@ story("a viewer that is cut off goes on at an edge from its first missing segmen
   await world.run(15_000);
   assertSmooth(world, 900);
   assert.deepEqual([world.edges.a.streams.size, world.played.at(-1).ageMs], [0, 800]);
+});
+
+story("a viewer whose edge is dead asks for the stream, though it hears its neighbors; behind edges it keeps time for that", async (world) => {
+  const { step } = world.viewer;
+  world.open("a");
+  world.supply.addEdges(["https://b"]);
+  await world.run(1000);
+  world.viewer.playAt(800);
+  await world.run(8000);
+  world.viewer.step = (now) => (step.call(world.viewer, now), (world.viewer.status.edgeIsLost = true));
+  await world.run(200);
+  assert.deepEqual([world.edges.b.requests.length, world.viewer.leastDelayMs], [1, 1200]);
 });
 
 story("a viewer that is followed twice is read only once", async (world) => {

@@ -65,7 +65,8 @@ export class Connection {
    * @param {Listener} listener
    */
   constructor(url, options, verifier, listener) {
-    [this.#url, this.#options] = [url, options];
+    this.#url = url;
+    this.#options = options;
     this.#verifier = verifier;
     this.#listener = listener;
     verifier.catch(() => this.close());

@@ -56,6 +56,7 @@ export class Supply {
       query: () => ({
         ...(ticket && { ticket }),
         ...this.#position(),
+        ...(uptime() - this.#meshConnectedAt > NO_MESH_MS && { confined: "1" }),
         ...(this.#peer?.status.neighbors && !this.#isCutOff(this.#peer.status) && { tracked: "1" }),
       }),
       onSegment: (segment) => {

@@ -84,7 +84,7 @@ struct WatchPage::Site {
   PageSite page;
   const http::Response poster;
   const std::string starts_at;
-  Instant on_air_at = kLongAgo;
+  Instant on_air_at;
   std::mutex mutex;  // For the next two, which the origin's thread reads.
   StreamSite::Stats stats;
   std::vector<Address> visits;
@@ -126,8 +126,10 @@ Result<WatchPage> WatchPage::open(const WatchPageOptions& options, const Address
   if (!poster) return fail("{}", poster.error());
   // The next event's poster must not come from a browser's cache.
   const std::string poster_url = options.poster.empty() ? "" : fmt::format("poster?{}", std::time(nullptr));
-  const std::shared_ptr<Site> site{new Site{
-      .page{event.channel, std::move(*doors)}, .poster = std::move(*poster), .starts_at = options.starts_at}};
+  const std::shared_ptr<Site> site{new Site{.page{event.channel, std::move(*doors)},
+                                            .poster = std::move(*poster),
+                                            .starts_at = options.starts_at,
+                                            .on_air_at = options.on_air_at}};
   site->page.description().update(
       {{"title", options.title}, {"fallbacks", options.fallbacks}, {"poster", poster_url}});
   site->note({});

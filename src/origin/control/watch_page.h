@@ -16,6 +16,7 @@ struct WatchPageOptions {
   Path poster;                         // A picture, for while there is no video.
   std::vector<std::string> fallbacks;  // The URLs of relays' sites.
   std::string safety_net;              // The URL of one, or of a CDN in front of it.
+  Instant on_air_at = kLongAgo;        // When the event was last on the air, before this process began.
 };
 
 Result<> check_poster(const Path& poster);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/tracking/client/tracker_client.h"
+#include "protocol/mesh/viewer.h"
 #include "protocol/webrtc/switchboard.h"
 
 namespace mixcast {
@@ -15,12 +15,12 @@ class EdgeWatch {
   }
 
   // At least every 50 ms.
-  void tick(Instant now, const TrackerClient& trackers, browser::Switchboard& switchboard) {
-    const auto edge = trackers.edge();
+  void tick(Instant now, const Viewer& viewer, browser::Switchboard& switchboard) {
+    const auto edge = viewer.trackers().edge();
     if (now < suspect_at_ || !edge) return;
     if (switchboard.probe(now, edge->address) > suspect_at_) {
       suspect_at_ = kNever;
-    } else if (now - suspect_at_ > std::min(trackers.last_round_trip(), kLongestRoundTrip) + kMargin) {
+    } else if (now - suspect_at_ > patience(viewer)) {
       suspect_at_ = kNever;
       lost_at_ = now;
     }
@@ -34,6 +34,14 @@ class EdgeWatch {
   static constexpr Duration kMargin = 200ms;  // For a second ping.
   static constexpr Duration kLongestRoundTrip = 400ms;
   static constexpr Duration kRejoining = 4s;
+  static constexpr Duration kOpeningAStream = 450ms;
+
+  // The shard may go on from a second edge, so it waits for as long as its buffer allows.
+  static Duration patience(const Viewer& viewer) {
+    const Duration in_hand = viewer.playback().delay() - viewer.store().decode_age() - kDry;
+    return std::max(std::min(viewer.trackers().last_round_trip(), kLongestRoundTrip) + kMargin,
+                    in_hand - kOpeningAStream);
+  }
 
   Instant suspect_at_ = kNever;
   Instant lost_at_ = kLongAgo;

@@ -166,7 +166,7 @@ class Peer {
     next_tend_ = now + kTendInterval;
     switchboard_.tick(now);
     const bool was_lost = edge_.is_lost(now);
-    edge_.tick(now, viewer_.trackers(), switchboard_);
+    edge_.tick(now, viewer_, switchboard_);
     stream_.set_edge_is_lost(edge_.is_lost(now));
     if (edge_.is_lost(now) && !was_lost) next_status_ = now;
     showing_.set_ladder(viewer_.trackers().level().ladder);
