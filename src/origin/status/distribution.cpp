@@ -1,5 +1,6 @@
 #include "origin/status/distribution.h"
 
+#include <climits>
 #include <numeric>
 
 namespace mixcast {
@@ -17,7 +18,18 @@ int room_of(const tracking::EdgeReport& edge) {
 }
 
 RungCensus Distribution::census(std::size_t index) const {
-  return index < audience.ladder.rungs.size() ? audience.ladder.rungs[index] : RungCensus{};
+  const auto in = [&](const AudienceSummary& mesh) {
+    return index < mesh.ladder.rungs.size() ? mesh.ladder.rungs[index] : RungCensus{};
+  };
+  // The audience's census is only the origin's mesh, where relays count as viewers of the highest rung.
+  RungCensus all = in(audience);
+  for (const tracking::EdgeReport& edge : edges) {
+    for (const auto count :
+         {&RungCensus::viewers, &RungCensus::carriers, &RungCensus::lacking, &RungCensus::climbing})
+      all.*count = static_cast<int>(std::min<double>(1.0 * all.*count + in(edge.audience).*count, INT_MAX));
+  }
+  if (index == 0) all.viewers = std::max(all.viewers - audience.relays, 0);
+  return all;
 }
 
 Rate Distribution::from_servers() const {
