@@ -99,6 +99,16 @@ TEST_F(Merging, ANewTranscoderBeginsAtTheNextKeyframe) {
   EXPECT_EQ(numbers(kRungPid), ranges({{0, 24}, {50, 77}}));
 }
 
+TEST(RungMerger, ASourceThatCanHaveNoRungsPassesUnchangedAndIsToldWhy) {
+  for (const auto& [stream, cause] : {std::pair{testing::encode_ladder(), "--program"},
+                                      {testing::encode_clip("-c:v mpeg2video -c:a aac").muxed, "to H.264"}}) {
+    RungMerger merger{1};
+    EXPECT_FALSE(merger.add_source({}, stream).begins_anew);
+    EXPECT_TRUE(merger.poll(kNever) == stream);
+    EXPECT_THAT(merger.refusal().value_or(""), ::testing::HasSubstr(cause));
+  }
+}
+
 TEST(ProgramChooser, ItKeepsTheChosenProgramsInTheirOrderAndNamesOneThatIsMissing) {
   const Bytes stream = testing::encode_ladder();
   ProgramChooser chooser{{3, 9, 1}};

@@ -46,11 +46,19 @@ RungMerger::Work RungMerger::add_source(Instant now, ByteView packets) {
   return work;
 }
 
+std::optional<std::string> RungMerger::refusal() const {
+  if (source_.tables().programs().size() > 1)
+    return "the input has several programs. Choose one with --program";
+  const ElementaryStream* video = source_.tables().first(Kind::kVideo);
+  if (video == nullptr || video->syntax() == ElementaryStream::Syntax::kH264) return std::nullopt;
+  return fmt::format("the video is {}, and a ladder has one codec. Set the encoder to H.264", video->codec());
+}
+
 void RungMerger::follow_tables() {
   const ProgramTables& tables = source_.tables();
   layout_.reset();
   worked_.reset();
-  if (tables.programs().size() != 1 || tables.first(Kind::kVideo) == nullptr) return;
+  if (refusal() || tables.first(Kind::kVideo) == nullptr) return;
   std::vector<ProgramMap> programs{tables.main()};
   int pid = kFirstRungPid;
   const auto free_pid = [&] {

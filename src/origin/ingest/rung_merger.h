@@ -38,8 +38,8 @@ class RungMerger {
   [[nodiscard]] std::size_t held_bytes() const { return held_.size() * kTsPacketBytes; }
   // How many keyframes in a row have gone out without the rungs. None before the first.
   [[nodiscard]] std::optional<int> missed_keyframes() const { return missed_; }
-  // Such a source passes byte for byte.
-  [[nodiscard]] bool has_several_programs() const { return source_.tables().programs().size() > 1; }
+  // Why the source can have no rungs. It then passes byte for byte.
+  [[nodiscard]] std::optional<std::string> refusal() const;
 
  private:
   struct Picture {
@@ -71,7 +71,7 @@ class RungMerger {
 
   StreamReader source_;
   StreamReader transcoded_;
-  std::shared_ptr<const Layout> layout_;  // Null unless the source is one program with video.
+  std::shared_ptr<const Layout> layout_;  // Null unless the source is one program with H.264.
   int version_ = 0;
   std::deque<Held> held_;
   std::optional<PacketIndex> worked_;  // The next packet for the transcoder, if there is one.

@@ -61,8 +61,8 @@ bool Transcoder::take_arrivals() {
   lock.unlock();
   for (const auto& [at, packets] : arrivals) {
     RungMerger::Work work = merger_.add_source(last_arrival_ = at, packets);
-    if (merger_.has_several_programs() && !std::exchange(told_of_programs_, true))
-      tell("refused --transcode: the input has several programs. Choose one with --program");
+    if (const auto why = merger_.refusal(); std::exchange(refusal_, why) != why && why)
+      tell_refusal("--transcode", *why);
     if (work.begins_anew) start_process(at);
     if (process_) process_->write(std::move(work.packets));
   }

@@ -55,7 +55,7 @@ class Transcoder {
   Instant next_start_ = kLongAgo;
   Duration rest_{};  // Before a start. It doubles with each failure in a row.
   int missed_before_start_ = 0;
-  bool told_of_programs_ = false;
+  std::optional<std::string> refusal_;
   bool on_air_ = false;
   std::jthread thread_{&Transcoder::run, this};
 };
