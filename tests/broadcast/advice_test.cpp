@@ -30,6 +30,20 @@ TEST_F(AdviceTest, NamesABitrateThatTheAudienceCanCarry) {
   EXPECT_THAT(advise(now), one_that_says("bitrate to 3100 kbit/s", "mixcast relay"));
 }
 
+TEST_F(AdviceTest, ALadderIsJudgedByItsRungsAndNotByTheirSum) {
+  now.stream = Rate::kbps(10'300);
+  now.uplink = Rate::kbps(50'000);
+  now.rungs = {Rate::kbps(6000), Rate::kbps(2500), Rate::kbps(1200), Rate::kbps(600)};
+  EXPECT_THAT(advise(now), IsEmpty());
+  now.rungs.resize(1);
+  EXPECT_THAT(advise(now), one_that_says("lowest rung is 6000 kbit/s"));
+}
+
+TEST_F(AdviceTest, NamesARungWhoseVideoHasStopped) {
+  now.closed_rungs = {"480p"};
+  EXPECT_THAT(advise(now), one_that_says("No video comes for 480p"));
+}
+
 TEST_F(AdviceTest, NoticesAThinOriginBeforeAnyoneWatches) {
   now.viewers = 0;
   now.uplink = Rate::kbps(2000);
@@ -58,6 +72,13 @@ TEST(InputMeter, AnEncoderThatCatchesUpIsNoFaster) {
   for (Duration age = 8s; age > 0s; age -= 100ms) add(meter, caught_up, 12'500, false, age);
   for (Duration time = 0s; time <= 2s; time += 100ms) add(meter, caught_up + time, 12'500, false);
   EXPECT_EQ(meter.rate(caught_up + 2s), Rate::kbps(1000));
+}
+
+TEST(InputMeter, ANarrowLineDoesNotLengthenTheKeyframeInterval) {
+  InputMeter meter;
+  for (int frame = 0; frame <= 100; ++frame)
+    add(meter, Instant{1h + frame * 160ms}, 10'000, frame % 25 == 0, frame * 120ms);
+  EXPECT_EQ(meter.keyframe_interval(Instant{1h + 16s}), 1s);
 }
 
 TEST(InputMeter, ABurstSpansTheSegmentsOfAFrameAndLapsesWhenKeyframesShrink) {

@@ -29,5 +29,23 @@ TEST(Stage, AnEncoderThatWaitsForTheOriginIsNotSilent) {
   EXPECT_FALSE(hung_up);
 }
 
+TEST(Stage, AnEncoderMayReconnectWhileTheTranscoderFinishes) {
+  const Fd output{dup(STDOUT_FILENO)};
+  const Pipe origin = Pipe::open();
+  dup2(origin.writing.get(), STDOUT_FILENO);
+  Stage stage{{.renditions = {{80, 100}}}};
+  auto first = stage.claim("the first", [] {});
+  first->write(testing::frame(3));
+  std::jthread leaving{[&first] { first.reset(); }};
+  std::this_thread::sleep_for(250ms);
+
+  stage.wait_while_faltering();
+  const bool is_taken = stage.claim("the next", [] {}) != nullptr;
+
+  leaving.join();
+  dup2(output.get(), STDOUT_FILENO);
+  EXPECT_TRUE(is_taken);
+}
+
 }  // namespace
 }  // namespace mixcast::ingest

@@ -28,9 +28,10 @@ constexpr Duration kWorthSaying = 100ms;
 // A round figure, with room for audio and MPEG-TS.
 int encoder_kbps(Rate stream) { return std::max(100, static_cast<int>(stream.to_kbps() * 0.85 / 100) * 100); }
 
-std::string too_fast(Rate stream, Rate bearable, std::string_view why, std::string_view otherwise) {
+std::string too_fast(std::string_view what, Rate stream, Rate bearable, std::string_view why,
+                     std::string_view otherwise) {
   return fmt::format(
-      "The stream is {:.0f} kbit/s, more than {}. Set the encoder's bitrate to {} kbit/s or less{}.",
+      "The {} is {:.0f} kbit/s, more than {}. Set the encoder's bitrate to {} kbit/s or less{}.", what,
       stream.to_kbps(), why, encoder_kbps(bearable), otherwise);
 }
 
@@ -41,7 +42,13 @@ Finding about_holdup(const Conditions& now) {
 }
 
 Finding about_ladder(const Conditions& now) {
-  if (!now.ladder_refusal) return std::nullopt;
+  if (!now.ladder_refusal && now.closed_rungs.empty()) return std::nullopt;
+  if (!now.ladder_refusal) {
+    return Advice{kRungs, kWarning, "Rung missing",
+                  fmt::format("No video comes for {}, so its viewers get another rung. Check the encoder; "
+                              "for --transcode, the log says why.",
+                              fmt::join(now.closed_rungs, " and "))};
+  }
   return Advice{kLadder, kWarning, "Ladder refused",
                 fmt::format("Not all qualities are offered: {}.", *now.ladder_refusal)};
 }
@@ -54,19 +61,21 @@ Finding about_bitrate(const Conditions& now) {
                                                         now.uplink.to_kbps());
   if (now.one_copy() > now.uplink) {
     return Advice{kBitrate, kFault, "Bitrate too high",
-                  too_fast(now.stream, now.uplink * (1 / Conditions::kNeedPerViewer),
+                  too_fast("stream", now.stream, now.uplink * (1 / Conditions::kNeedPerViewer),
                            "the origin's uplink can carry", ", or raise --upload-kbps if the line allows") +
                       assumed};
   }
   if (now.need() > now.supply()) {
     return Advice{kBitrate, kWarning, "Upload is short",
-                  too_fast(now.stream, now.stream * (now.supply().to_kbps() / now.need().to_kbps()),
+                  too_fast(now.rungs.empty() ? "stream" : "lowest rung", now.lowest_rate(),
+                           now.lowest_rate() * (now.supply().to_kbps() / now.need().to_kbps()),
                            "this audience's upload can carry", ", or run `mixcast relay` on a server") +
                       assumed};
   }
-  if (now.stream <= kHighestRate) return std::nullopt;
+  if (now.top_rate() <= kHighestRate) return std::nullopt;
   return Advice{kBitrate, kWarning, "Bitrate too high",
-                too_fast(now.stream, kHighestRate, "viewers at home can pass on", "")};
+                too_fast(now.rungs.empty() ? "stream" : "top rung", now.top_rate(), kHighestRate,
+                         "viewers at home can pass on", "")};
 }
 
 Finding about_keyframes(const Conditions& now) {
@@ -83,7 +92,7 @@ Finding about_keyframes(const Conditions& now) {
 Finding about_buffer(const Conditions& now) {
   const Duration gain = now.burst - kSmallBurst;
   if (gain < kWorthSaying) return std::nullopt;
-  const std::int64_t kbit = now.stream.bytes_in(kSmallBuffer) * 8 / 1000;
+  const std::int64_t kbit = now.top_rate().bytes_in(kSmallBuffer) * 8 / 1000;
   return Advice{
       kBuffer, kTip, "Large keyframes",
       fmt::format("A smaller encoder buffer would bring a large audience up to {} ms closer to live. "

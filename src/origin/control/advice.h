@@ -26,7 +26,9 @@ struct Conditions {
     std::string mapping;   // What came of asking the router, if it was asked.
   };
 
-  Rate stream;
+  Rate stream;              // Of a ladder, all rungs together.
+  std::vector<Rate> rungs;  // Those with video, highest first. None without a ladder.
+  std::vector<std::string> closed_rungs;
   Duration keyframe_interval{};
   Duration burst{};  // How long its largest frames take to pass a viewer's uplink.
   Rate uplink;       // The origin's.
@@ -53,14 +55,18 @@ struct Conditions {
   [[nodiscard]] bool stands_by() const { return standby && !standby->acting; }
   // With headers, repairs and slack.
   [[nodiscard]] Rate one_copy() const { return stream * kNeedPerViewer; }
+  [[nodiscard]] Rate top_rate() const { return rungs.empty() ? stream : rungs.front(); }
+  [[nodiscard]] Rate lowest_rate() const { return rungs.empty() ? stream : rungs.back(); }
+  // For any picture at all.
+  [[nodiscard]] Rate viewers_need() const { return lowest_rate() * kNeedPerViewer; }
   // Nobody can pass on what the origin cannot send once.
   [[nodiscard]] Rate supply() const {
     return {uplink.bits_per_second + (uplink < one_copy() ? 0 : viewers_upload.bits_per_second)};
   }
   // An empty room is judged by its first viewer.
-  [[nodiscard]] Rate need() const { return one_copy() * std::max<double>(counted.value_or(viewers), 1); }
+  [[nodiscard]] Rate need() const { return viewers_need() * std::max<double>(counted.value_or(viewers), 1); }
   // The uplink of the relays that would let in all who wait.
-  [[nodiscard]] Rate shortfall() const { return one_copy() * static_cast<double>(shed); }
+  [[nodiscard]] Rate shortfall() const { return viewers_need() * static_cast<double>(shed); }
 
   static constexpr double kNeedPerViewer = 1.2;
 };
@@ -70,6 +76,7 @@ struct Advice {
     kHoldup,
     kNoVideo,
     kLadder,
+    kRungs,
     kBitrate,
     kKeyframes,
     kBuffer,

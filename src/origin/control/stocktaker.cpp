@@ -25,6 +25,16 @@ std::vector<Metric> metrics_of(const Conditions& now) {
        now.missing_relays.size()}};
 }
 
+void add_rungs(const Level& level, Conditions& conditions) {
+  for (std::size_t i = 0; i < level.ladder.size(); ++i) {
+    if (is_audio(level.ladder[i])) continue;
+    if (level.rungs[i].live)
+      conditions.rungs.push_back(level.rungs[i].rate);
+    else
+      conditions.closed_rungs.push_back(level.ladder[i].name);
+  }
+}
+
 }  // namespace
 
 Stocktaker::Stock Stocktaker::take(Instant now, const OriginStats& stats, const Tracker& own,
@@ -35,6 +45,8 @@ Stocktaker::Stock Stocktaker::take(Instant now, const OriginStats& stats, const 
   audience.http_viewers += http_viewers;
   Stock stock{.has_input = gauge_.input().live(now), .vitals = gauge_.vitals(now, stats)};
   stock.conditions = conditions(now, stats, own, audience);
+  if (const auto event = own.event_state(now); event && stock.has_input)
+    add_rungs(event->level, stock.conditions);
   stock.sample = sample(audience, stock.conditions);
   stock.sample.browsers = own.audience().browsers;
   stock.vitals.add(tracker_vitals(own, audience));

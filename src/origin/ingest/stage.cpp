@@ -28,6 +28,7 @@ Stage::Turn::Turn(Stage& stage, std::string who, std::function<void()> hang_up)
 }
 
 Stage::Turn::~Turn() {
+  heard_ = host_now() - kFalteringAfterSilence;  // So the next encoder waits while the transcoder finishes.
   junk_bytes_ += take_stream().framer.held_bytes();
   expect_more(false);
   announce_clear_line(STDOUT_FILENO, std::nullopt);

@@ -40,7 +40,7 @@ class InputMeter {
   std::uint64_t bytes_ = 0;
   Instant last_input_ = kLongAgo;
   Instant last_picture_ = kLongAgo;
-  Instant last_keyframe_ = kLongAgo;
+  EventTime last_keyframe_;
   EventTime last_born_;
   Burst burst_;
   Peak longest_interval_;
