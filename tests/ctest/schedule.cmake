@@ -13,9 +13,9 @@ endforeach()
 # The cores that a real-time test needs. The first match counts.
 function(cores_of name result)
   set(cores 0)
-  if(name MATCHES "^lab.ProcessMode.ASmallMesh|^product.(strangers|watch_page)$")
-    set(cores 7)  # A shaped mesh; seven attackers beside an event; three browsers that carry the stream.
-  elseif(name MATCHES "^system.*SharedUplink|^product.(relay|source_to_screen|safety_net)$")
+  if(name MATCHES "^lab.ProcessMode.ASmallMesh|^product.(strangers|watch_page|page_ladder_faults)$")
+    set(cores 7)  # A shaped mesh; seven attackers beside an event; several browsers that carry the stream.
+  elseif(name MATCHES "^system.*SharedUplink|^product.(relay|source_to_screen|safety_net|ladder_inputs|transcoder|page_ladder_.*)$")
     set(cores 4)
   elseif(name IN_LIST browser_scripts OR name MATCHES "^(lab.(ProcessMode|Machines)|product.demo)")
     set(cores 3)
@@ -54,8 +54,9 @@ foreach(test IN LISTS tests)
     set_tests_properties("${test}" PROPERTIES COST 10)
   endif()
 
-  # Of the random failovers, the first two batches in twelve stay. The four scripts test the page.
-  if(prefix AND name MATCHES "${longest_stories}|Faults.BreakNoPromise/([2-9]|1[0-9])|^product.(true_picture|player|fan|own_site)$")
+  # Of the random failovers, the first two batches in twelve stay. These scripts test the page or FFmpeg.
+  set(scripts "true_picture|player|fan|own_site|page_(ladder_.*|menus|rungs|status)|transcoder")
+  if(prefix AND name MATCHES "${longest_stories}|Faults.BreakNoPromise/([2-9]|1[0-9])|^product.(${scripts})$")
     list(APPEND labels long)
   endif()
   set_tests_properties("${test}" PROPERTIES LABELS "${labels}")
