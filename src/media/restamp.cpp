@@ -22,6 +22,12 @@ void shift_timestamps(ByteSpan packet, std::int64_t ticks) {
   if (pes_has_dts(pes)) pes_set_dts(pes, pes_get_dts(pes) + ticks);
 }
 
+bool announce_break(ByteSpan packet) {
+  if (!ts_has_adaptation(packet.data()) || ts_get_adaptation(packet.data()) == 0) return false;
+  tsaf_set_discontinuity(packet.data());
+  return true;
+}
+
 void shift_cue(ByteSpan section, std::int64_t ticks) {
   std::uint8_t* bytes = section.data();
   if (section.size() < SCTE35_HEADER_SIZE + PSI_CRC_SIZE || psi_get_tableid(bytes) != SCTE35_TABLE_ID ||

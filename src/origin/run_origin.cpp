@@ -114,7 +114,8 @@ class OriginHost {
     return outcome_ ? kept : outcome_;
   }
 
-  void note_cut(const Cut& cut) {
+  void note_cut(Cut& cut) {
+    if (driver_) partnership_->align_timestamps(cut);
     keeper_.add_cut(cut);
     publisher_.preview(host_now(), cut);
   }
@@ -256,8 +257,8 @@ class OriginHost {
     events_.add(stats);
     port_.review(now, time, stats);
     if (options_.on_input_wait)
-      options_.on_input_wait(
-          {recorder_.archive().commit_time(now), !origin().ready() && input_.has_queued()});
+      options_.on_input_wait({recorder_.archive().commit_time(now), !origin().ready() && input_.has_queued(),
+                              ingest_.flaw(now), publisher_.ladder_refusal()});
     if (options_.on_stats) options_.on_stats(stats);
   }
 

@@ -26,17 +26,21 @@ class Servers {
     const auto heard = std::span{published_}.first(published_.size() - unheard);
     auto next = input.begin();
     stamp(input);
+    const auto read = [&](Cut& cut, bool publishing = false) {
+      reserve.align_timestamps(cut);
+      reserve.add(cut, false, publishing);
+    };
     for (const Segment& segment : heard) {
       for (; next != input.end() && next->born.time_since_epoch() < segment.born.time_since_epoch(); ++next)
-        reserve.add(*next);
+        read(*next);
       reserve.note_published(segment);
       reserve.keep_tie(0s);
     }
     Splice splice = Splice::kNotYet;
     while ((splice = reserve.splice(0s, kLongAgo, false)) == Splice::kNotYet && next != input.end())
-      reserve.add(*next++);
+      read(*next++);
     if (!heard.empty()) keep({input.begin(), next});
-    while (next != input.end()) reserve.add(*next++, false, true);
+    while (next != input.end()) read(*next++, true);
     std::vector<Cut> cuts;
     while (const auto cut = splice != Splice::kNotYet ? reserve.poll_cut() : std::nullopt)
       cuts.push_back(*cut);

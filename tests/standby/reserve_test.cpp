@@ -284,7 +284,8 @@ TEST_F(Splicing, ATieFromBeforeASlateKeepsItsLength) {
 }
 
 TEST_F(Splicing, OnlyAStandbyByRtmpTakesOnThePublishedTimestamps) {
-  for (const auto& [start, remuxed] : {std::pair{1s, true}, {100s, true}, {100s, false}}) {
+  for (const auto& [start, remuxed] :
+       {std::pair{1000ms, true}, {29'920ms, true}, {30'040ms, true}, {100'000ms, true}, {100'000ms, false}}) {
     reserve = {};
     const Footage theirs = film({.first_stamp = 30s, .remuxed = true});
     const Footage ours = film({.first_stamp = start, .remuxed = remuxed});

@@ -27,11 +27,6 @@ bool begins_picture(const Segment& segment) {
   return !index.pictures().empty();
 }
 
-// Players take a small step back for jitter, and a step ahead of under a second would pass for lost frames.
-bool is_worth_a_leap(std::int64_t ticks) {
-  return ticks < -kTsTicksPerSecond / 4 || ticks >= kTsTicksPerSecond - joiner::kRounding;
-}
-
 // The best tie of that published shot: a proved one, and of a loop's rounds the nearest.
 auto best_tie(const auto& fits, joiner::Shot theirs) {
   decltype(fits.data()) best = nullptr;
@@ -51,11 +46,17 @@ auto best_tie(const auto& fits, joiner::Shot theirs) {
 }  // namespace
 
 void Reserve::align_timestamps(Cut& cut) {
-  if (correction_ != 0) tie_->offset = 0;
-  shift_ += std::exchange(correction_, 0);
   for (std::size_t at = 0; at < cut.media.size(); at += kTsPacketBytes) {
     const ByteSpan bytes = ByteSpan{cut.media}.subspan(at, kTsPacketBytes);
-    if (const TsPacket packet{bytes}; packet.pid() == kPatPid) tables_.observe(packet);
+    const TsPacket packet{bytes};
+    tables_.observe(packet);
+    const ElementaryStream* video =
+        correction_ != 0 ? tables_.first(ElementaryStream::Kind::kVideo) : nullptr;
+    if (video != nullptr && packet.pid() == video->pid && packet.dts() && comes_by_rtmp() &&
+        announce_break(bytes)) {
+      shift_ += std::exchange(correction_, 0);
+      tie_->offset = 0;
+    }
     if (shift_ != 0 && !comes_by_rtmp()) shift_ = 0;
     if (shift_ != 0) shift_timestamps(bytes, shift_);
   }
@@ -102,7 +103,7 @@ void Reserve::keep_tie(Duration offset) {
   const bool is_current = best->ours.back().end == index_.size();
   if (is_current || shift_ == 0) tie_ = best->tie;
   const std::int64_t error = ticks_between(best->tie->offset, 0);
-  is_tied_ = is_current && !(comes_by_rtmp() && is_worth_a_leap(error));
+  is_tied_ = is_current && !(comes_by_rtmp() && std::abs(error) > joiner::kRounding);
   correction_ = is_current && !is_tied_ ? error : 0;
 }
 

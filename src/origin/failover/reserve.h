@@ -123,7 +123,7 @@ class Reserve {
   std::optional<joiner::Tie> tie_;  // The latest that was proved.
   bool is_tied_ = false;
   std::int64_t shift_ = 0;       // Of our input's timestamps, in ticks.
-  std::int64_t correction_ = 0;  // To that, from the next cut on.
+  std::int64_t correction_ = 0;  // To that, from the next picture on.
   ProgramTables tables_;
   EventTime tie_sought_ = EventTime::min();
   Continuity continuity_;

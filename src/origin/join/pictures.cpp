@@ -124,6 +124,10 @@ void PictureIndex::add_packet(const TsPacket& packet, Duration born) {
   if (!guessed_pid_) guessed_pid_ = packet.pid();
   if (packet.starts_unit()) pes_lead_ = tables_.value_or(position);
   if (!packet.payload().empty()) tables_.reset();
+  if (remuxed_ && packet.announces_break()) {
+    realigned_ = true;
+    for (auto& [pid, track] : others_) track.next_dts.reset();
+  }
   for (const AccessUnit& unit : reading.begun) begin_picture(unit, born);
   for (const AccessUnit& unit : reading.finished) finish(pictures_, unit);
   if (reading.follows_gap && packet.random_access()) {
@@ -167,10 +171,11 @@ void PictureIndex::begin_picture(const AccessUnit& unit, Duration born) {
   if (!pictures_.empty()) {
     Picture& last = pictures_.back();
     dts = last.dts + ticks_between(last.dts, dts);
-    if (dts == last.dts || position <= last.video_begin) return;
+    if ((dts == last.dts && !realigned_) || position <= last.video_begin) return;
     last.end = begin;
   }
   pictures_.push_back({dts, born, begin, position, INT64_MAX});
+  pictures_.back().realigned = std::exchange(realigned_, false);
   if (!unit.begins_pes())
     pictures_.back().carry =
         static_cast<int>(unit.first_packet() * kPacket - position) + unit.fragments.front().offset;
@@ -187,7 +192,7 @@ void PictureIndex::mark_lack_from(std::int64_t position) {
 
 std::vector<Shot> shots_of(std::span<const Picture> pictures) {
   const auto breaks = [](const Picture& one, const Picture& next) {
-    return next.dts < one.dts || next.dts - one.dts > kLongestFrame;
+    return next.realigned || next.dts < one.dts || next.dts - one.dts > kLongestFrame;
   };
   std::vector<Shot> shots;
   for (Shot rest = pictures; !rest.empty(); rest = rest.subspan(shots.back().size())) {

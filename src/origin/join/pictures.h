@@ -32,6 +32,7 @@ struct Picture {
 
   int carry = 0;  // If its PES packet begins with the end of the picture before: how far into that it begins.
   bool keyframe = false;
+  bool realigned = false;  // A standby has moved its timestamps from here on (see Reserve).
   bool damaged = false;
   bool lost_packets = false;  // A loss shows here, and no new encoder explains it.
   bool lacks_audio = false;   // Packets of another track may have been lost here.
@@ -84,6 +85,7 @@ class PictureIndex {
   std::int64_t size_ = 0;
   std::int64_t last_lack_ = -1;  // Where a loss of audio has last shown.
   bool remuxed_ = false;
+  bool realigned_ = false;              // From the next picture on.
   std::optional<std::int64_t> tables_;  // Where the first PAT since the last video packet is.
   std::int64_t pes_lead_ = 0;           // Where the latest PES packet of video begins, with its tables.
 };

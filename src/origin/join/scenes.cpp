@@ -7,6 +7,12 @@ const Piece& piece_of(const Strip& strip, std::int64_t dts) {
   return strip.take->piece_at(strip.shot[find_picture(strip.shot, dts).index].video_begin);
 }
 
+// A standby moves its timestamps only on proof, and to the published stream's.
+std::optional<Tie> carried_over(std::optional<Tie> proved, const Strip& next) {
+  if (proved && next.shot.front().realigned) proved->offset = 0;
+  return proved;
+}
+
 }  // namespace
 
 Scenes::Scenes(const Takes& takes) : takes_(takes) {
@@ -43,7 +49,7 @@ Scenes::TiesByTakes Scenes::find_ties() {
       const auto [one, other] = std::ranges::minmax(*early, *late, {}, &Strip::scene);
       if (one->take == other->take) continue;
       Ties& ties = by_takes[{one->take->pieces.front().log, other->take->pieces.front().log}];
-      const auto tie = find_tie(one->side(), other->side(), ties.proved);
+      const auto tie = find_tie(one->side(), other->side(), carried_over(ties.proved, **late));
       const bool ruled_out = tie && is_ruled_out(*one, *other, *tie);
       if (ruled_out) note_repeat(*other, *tie);
       if (!tie || ruled_out) continue;

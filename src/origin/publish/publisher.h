@@ -55,6 +55,7 @@ class Publisher {
 
   void set_wall_clock(Instant now, EventTime time);
   [[nodiscard]] std::optional<std::string> poll_warning();
+  [[nodiscard]] std::optional<std::string> ladder_refusal() const { return splitter_.refusal(); }
   // Its counts cover all terms.
   [[nodiscard]] OriginStats stats() const;
   [[nodiscard]] const Ladder& ladder() const { return ladder_; }
