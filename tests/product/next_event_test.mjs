@@ -21,7 +21,7 @@ test("a pair runs a second event, and each server exports both", () =>
     assert.equal(await press(pair.servers[0], "next"), 409);
     await end();
 
-    for (const server of pair.servers) assert.equal(await press(server, "next"), 200);
+    assert.equal(await press(pair.servers[1], "next"), 200);
     for (const server of pair.servers)
       await until("it waits for the encoder", async () => {
         const status = await room(server);

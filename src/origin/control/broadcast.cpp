@@ -8,6 +8,7 @@
 #include "origin/control/handouts.h"
 #include "origin/control/intake.h"
 #include "origin/control/stocktaker.h"
+#include "origin/failover/host/next_event.h"
 #include "origin/status/distribution.h"
 #include "platform/net/udp_socket.h"
 #include "platform/os/stop.h"
@@ -65,6 +66,7 @@ class Director {
     origin.on_ended = [&] { ended_ = true; };
     origin.take_request = [&] { return room_.take_request(); };
     origin.on_standby = [&](const standby::Status& status) {
+      term_ = status.term;
       stocktaker_.note(status);
       room_.update(status);
     };
@@ -90,7 +92,9 @@ class Director {
     });
   }
 
-  [[nodiscard]] bool wants_next() const { return room_.next_requested() && !stop_requested(); }
+  [[nodiscard]] bool wants_next() const {
+    return (room_.next_requested() || (offers_next_ && next_event_.is_ordered(term_))) && !stop_requested();
+  }
 
  private:
   // What had come before End, and waits for its transcoded rungs, belongs to the event.
@@ -108,6 +112,7 @@ class Director {
     page_.set_event({});
     const bool can_go_on = options_.sources.front().kind != "stdin";
     if (can_go_on) room_.offer_next();
+    offers_next_ = can_go_on;
     inform(fmt::format("the link now tells latecomers so, until this command is stopped{}",
                        can_go_on ? " or the control room begins the next event" : ""));
     const auto report = [&](auto&&...) { report_({.ailment = kEnded.ailment}); };
@@ -129,6 +134,9 @@ class Director {
                 *kept_tracker_)
         .or_else(warn);
     for (; !stop_requested() && !wants_next(); std::this_thread::sleep_for(100ms)) report();
+    if (const auto told = wants_next() ? next_event_.order(term_) : Result<>{}; !told)
+      warn(fmt::format("etcd could not tell the partners, so begin the next event there too: {}",
+                       told.error()));
   }
 
   void note_tunnels(bool full) {
@@ -204,6 +212,9 @@ class Director {
   const Report& report_;
   Stocktaker stocktaker_;
   Judge judge_;
+  standby::NextEvent next_event_{options_.origin.standby.etcd, identity_.key.channel};
+  Term term_ = 0;
+  bool offers_next_ = false;
   std::int64_t relays_ = 0;
   std::int64_t disk_free_mb_ = 0;
   Instant end_due_ = kNever;
