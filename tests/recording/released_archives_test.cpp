@@ -25,7 +25,8 @@ class ReleasedArchive : public ::testing::TestWithParam<const char*> {
 
   void SetUp() override {
     const Path source = Path{MIXCAST_SOURCE_DIR} / "tests/recording/released_archives";
-    const Path packed = source / "folders.tar.gz";
+    const Path own = source / fmt::format("{}.tar.gz", GetParam());
+    const Path packed = std::filesystem::exists(own) ? own : source / "folders.tar.gz";
     ASSERT_TRUE(Child::start({{"tar", "-xzf", packed, "-C", scratch / "", GetParam()}}).value().wait().ok());
     std::ifstream lines{source / "exports.txt"};
     for (Export each; lines >> each.folder >> each.event >> each.exit_code >> each.bytes >> each.sha256;) {
@@ -80,7 +81,7 @@ TEST_P(ReleasedArchive, KeepsItsEventsWhenAnotherIsAdded) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Commit, ReleasedArchive,
-                         ::testing::Values("c39010f", "d3df8346", "4699904", "014d2145"),
+                         ::testing::Values("c39010f", "d3df8346", "4699904", "014d2145", "34a37e05"),
                          [](const auto& each) { return each.param; });
 
 }  // namespace
