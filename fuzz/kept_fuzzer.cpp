@@ -6,8 +6,9 @@
 #include <fstream>
 
 #include "base/crypto/crypto.h"
-#include "origin/archive/kept/courier.h"
 #include "origin/archive/notes.h"
+#include "origin/failover/host/spare_store.h"
+#include "origin/failover/spare_copier.h"
 
 using namespace mixcast;
 namespace fs = std::filesystem;
@@ -29,6 +30,15 @@ void write_file(FuzzedDataProvider& input, const Path& folder) {
   if (!held.empty()) std::ofstream{Path{path}.replace_extension(".held")} << held << held;
 }
 
+void drain(standby::SpareCopier& copier, standby::SpareStore& store) {
+  const auto carry_out = [&](const auto& output) {
+    if constexpr (requires { store.carry_out(output); }) {
+      for (standby::Input& each : store.carry_out(output)) copier.handle({}, std::move(each));
+    }
+  };
+  while (const auto output = copier.poll({}, {})) std::visit(carry_out, *output);
+}
+
 }  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
@@ -36,17 +46,21 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   fs::create_directories(kept_in(root));
   FuzzedDataProvider input{data, size};
   Disk disk;
-  Courier courier{root, disk};
+  standby::SpareStore store{root, disk};
+  standby::SpareCopier copier{std::vector<Address>(1)};
+  for (standby::Input& each : store.take_stock()) copier.handle({}, std::move(each));
+  const standby::LinkId dialed = std::get<standby::Dial>(*copier.poll({}, {})).link;
   while (input.remaining_bytes() > 0) {
     if (input.ConsumeBool()) write_file(input, kept_in(root));
     const std::string message = some_text(input);
-    if (Courier::is_question(bytes_of(message))) std::ignore = courier.answer(2, bytes_of(message));
-    if (Courier::is_answer(bytes_of(message))) courier.take(1, bytes_of(message));
+    std::ignore = copier.takes({}, standby::LinkMessage{input.ConsumeBool() ? dialed : standby::LinkId{2},
+                                                        {message.begin(), message.end()}});
+    drain(copier, store);
     std::string note = some_text(input);
     std::erase(note, '/');
     std::ofstream{kept_in(root) / note, std::ios::app};
   }
-  std::ignore = courier.ask(1, false);
+  std::ignore = store.take_stock();
   std::ignore =
       read_kept(root, [](const Path&, std::span<const Segment> cuts, bool) { MIXCAST_CHECK(!cuts.empty()); });
   std::ignore = read_notes(kept_in(root)).value().owed();

@@ -4,6 +4,7 @@
 
 #include "lab/failover/server.h"
 #include "lab/stand_in_crypto.h"
+#include "origin/archive/kept/redundancy.h"
 #include "origin/archive/proof.h"
 
 namespace mixcast::lab::failover {
@@ -44,6 +45,26 @@ std::vector<Segment> kept_of(std::span<const Reading> life, const Footage& foota
     cuts.back().source = source;
   }
   return cuts;
+}
+
+// What a Thinner leaves of them, if each file has 10 s.
+std::vector<std::vector<Segment>> thin(std::span<const std::vector<Segment>> stretches, const Disk& disk) {
+  const auto stored = std::views::values(disk.segments);
+  const std::vector<Segment> segments{stored.begin(), stored.end()};
+  std::vector<std::vector<Segment>> left;
+  for (std::span<const Segment> rest : stretches) {
+    for (bool goes_on = false; !rest.empty();) {
+      const auto file = rest.first(std::min<std::size_t>(rest.size(), 10s / kFrameTime));
+      rest = rest.subspan(file.size());
+      const bool stays = !only_repeats(file, segments);
+      if (!std::exchange(goes_on, stays) && stays) left.emplace_back();
+      for (Segment cut : stays ? file : file.first(0)) {
+        cut.id = std::ssize(left.back()) + 1;
+        left.back().push_back(std::move(cut));
+      }
+    }
+  }
+  return left;
 }
 
 // Empty if it is proved whole.
@@ -215,8 +236,6 @@ void Checkers::check_no_false_alarm(Host host, const Disk& disk) {
 }
 
 void Checkers::check_input(const Disk& disk, std::span<const Disk* const> all) {
-  Editor editor;
-  for (const auto& [id, segment] : disk.segments) editor.add(segment);
   std::set<int> owed;
   std::vector<std::vector<Segment>> stretches;
   for (const Disk* each : all) {
@@ -230,6 +249,14 @@ void Checkers::check_input(const Disk& disk, std::span<const Disk* const> all) {
       }
     }
   }
+  check_has_input(disk, stretches, owed);
+  check_has_input(disk, thin(stretches, disk), owed);
+}
+
+void Checkers::check_has_input(const Disk& disk, std::span<const std::vector<Segment>> stretches,
+                               std::set<int> owed) {
+  Editor editor;
+  for (const auto& [id, segment] : disk.segments) editor.add(segment);
   for (const std::vector<Segment>& cuts : stretches) editor.add_kept(cuts, false);
 
   const EditList list = editor.finish();

@@ -88,6 +88,7 @@ class Checkers {
   };
 
   void check_has_all(Host host, const Disk& disk, Instant until);
+  void check_has_input(const Disk& disk, std::span<const std::vector<Segment>> stretches, std::set<int> owed);
   void relate(Published& published) const;
   [[nodiscard]] bool was_told(Host host, const Published& published) const;
 

@@ -3,12 +3,13 @@
 #include <gmock/gmock.h>
 
 #include "origin/archive/archive.h"
+#include "origin/archive/old_formats.h"
 #include "origin/export/recording.h"
 #include "tests/support/footage.h"
 
 namespace mixcast::testing {
 
-class Aging : public ::testing::Test {
+class Shows : public ::testing::Test {
  protected:
   // Stores 50 frames of a show that was held in that hour, long before this machine's clock.
   Path store(int from, int hour, Term term, SegmentId previous, Joint joint = Joint::kUnsaid) {
@@ -26,8 +27,9 @@ class Aging : public ::testing::Test {
     last_born = segments.back().born;
     Archive copies = Archive::open_copies(data, disk).value();
     copies.end_chunk();
-    const RunId run =
-        identifies ? RunId{segments.front().id, term, choose_event(data, segments.front()).value()} : RunId{};
+    const RunId run = identifies || !read_run_notes(data).empty()
+                          ? RunId{segments.front().id, term, choose_event(data, segments.front()).value()}
+                          : RunId{};
     for (Segment& segment : segments) segment.run = run;
     EXPECT_TRUE(copies.commit(segments));
     const auto chunks = list_chunks(copies_in(data));
@@ -41,7 +43,15 @@ class Aging : public ::testing::Test {
     end();
     EXPECT_TRUE(write_note(data, NoteKind::kTime, last_born.time_since_epoch() / 1ms + 100));
   }
-  [[nodiscard]] bool give_way() const { return Retention{.oldest_gives_way = true}.give_way(data, 1); }
+  // Each begins as a start does.
+  [[nodiscard]] bool give_way() const {
+    note_ordinals(data);
+    return Retention{.oldest_gives_way = true}.give_way(data, 1);
+  }
+  [[nodiscard]] bool prune(std::uint64_t keep_bytes) const {
+    note_ordinals(data);
+    return prune_archive(data, keep_bytes).has_value();
+  }
   [[nodiscard]] Recording open(const Excerpt& excerpt = {}) const {
     return Recording::open(data, excerpt).value();
   }
@@ -64,7 +74,13 @@ class Aging : public ::testing::Test {
   SegmentId last = 0;
   EventTime last_born;
   Witness known;           // To the next run that is stored.
-  bool identifies = true;  // Otherwise the records are as in format 3.
+  bool identifies = true;  // Otherwise the records are as in format 3, until a start has converted them.
+};
+
+// The parameter is the format of the records.
+class Aging : public Shows, public ::testing::WithParamInterface<int> {
+ protected:
+  Aging() { identifies = GetParam() == 4; }
 };
 
 }  // namespace mixcast::testing

@@ -14,7 +14,7 @@ using ::testing::IsEmpty;
 using ::testing::StartsWith;
 namespace fs = std::filesystem;
 
-using EventIdentity = Aging;
+using EventIdentity = Shows;
 
 TEST_F(EventIdentity, TwoEventsWithOneOrdinalAreOfferedByTheirIds) {
   const Path first = store(0, 0, 1, 0);
@@ -70,6 +70,43 @@ TEST_F(EventIdentity, AnOriginThatStaysUpThroughALongBreakBeginsAnotherEvent) {
   EXPECT_THAT(names(), ElementsAre("1", "2"));
   ASSERT_TRUE(prune_archive(data, 0));
   EXPECT_THAT(names(), ElementsAre("2"));
+}
+
+TEST_F(EventIdentity, AnEmptyOrOldDiskContinuesTheEventThatEtcdOrAPartnerNames) {
+  for (const bool is_old : {false, true}) {
+    is_old ? void(store(0, 0, 1, 0)) : void(fs::create_directory(data));
+    const EventId running{7, 0x1235};
+    Segment first{
+        .id = number_at(kShowBegins, 9), .born = kShowBegins, .previous = number_at(kShowBegins, 8)};
+    first.known = {first.previous, kShowBegins - 1s};
+    first.run.event = running;
+    EXPECT_EQ(choose_event(data, first), running);
+    first.joint = Joint::kFollowsEnd;
+    EXPECT_EQ(choose_event(data, first)->ordinal, 8);
+  }
+}
+
+TEST_F(EventIdentity, TheKeysMarkNamesTheEventOfALostFolder) {
+  const ChannelId channel{};
+  KeyMark{scratch / "key", channel}.advance(
+      {number_at(kShowBegins, 0) - 10, 0, kShowBegins - 1s, {}, {7, 0x1235}});
+  {
+    ArchiveThread writer{Archive::open(data, disk).value(), KeyMark{scratch / "key", channel}};
+    for (const Segment& segment : numbered(show.cuts(0, show.starts[50]), 0)) writer.store(segment);
+    for (pollfd news = writer.interest(); writer.pending_bytes() > 0;)
+      ASSERT_TRUE(::poll(&news, 1, 60'000) == 1 && writer.take_stored());
+  }
+  EXPECT_THAT(names(), ElementsAre("7"));
+}
+
+// By its number alone, that end would be the lone show's.
+TEST_F(EventIdentity, AnEndWhoseSegmentsNeverCameFailsItsOwnEventAndNoOther) {
+  store(0, 0, 1, 0);
+  const Note ended = end_note(number_at(last_born, 2) + 500, last_born + 20s, open().events().at(0).id);
+  store(200, 2, 1, last, Joint::kRestarts);
+  ASSERT_TRUE(write_note(data, ended));
+  EXPECT_FALSE(open({.event = "1"}).holes().empty());
+  EXPECT_THAT(open({.event = "2"}).holes(), IsEmpty());
 }
 
 TEST_F(EventIdentity, APruneGivesTheEventsOfAnOldArchiveTheirOrdinals) {

@@ -3,11 +3,11 @@
 #include <gmock/gmock.h>
 
 #include "origin/archive/archive.h"
-#include "origin/archive/kept/courier.h"
 #include "origin/archive/kept/keeper.h"
 #include "origin/archive/lone_past.h"
 #include "origin/archive/notes.h"
 #include "origin/export/recording.h"
+#include "tests/recording/spare_pair.h"
 #include "tests/support/footage.h"
 
 namespace mixcast::testing {
@@ -43,13 +43,13 @@ class Kept : public ::testing::Test {
     last = segments.back().id;
   }
   void store(int from, int to) { store(show.cuts(show.starts[from], show.starts[to])); }
-  // Until `to` asks for nothing more, or for so many questions.
-  void copy_kept(const Path& from, const Path& to, int questions = 1000, bool is_behind = false) {
-    Courier answerer{from, disk};
-    Courier asker{to, disk};
-    for (bool is_busy = true; is_busy && questions-- > 0;)
-      is_busy = asker.take(1, answerer.answer(2, asker.ask(1, is_behind)).first).is_busy;
+  // One that `breaks_off` brings only the marks.
+  void copy_kept(const Path& from, const Path& to, bool breaks_off = false) {
+    SparePair pair{from, to, disk, false};
+    pair.stores_copies = !breaks_off;
+    pair.run_for(3s);
   }
+
   void end_at(int frame) {
     ASSERT_TRUE(
         write_note(folder, NoteKind::kTime, (kShowBegins + frame * kFrameTime).time_since_epoch() / 1ms));

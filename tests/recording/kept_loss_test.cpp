@@ -217,7 +217,7 @@ TEST_F(Kept, ACopyThatBreaksOffFailsTheExportUntilTheRestComes) {
     sweep();
   }
   const Path own = std::exchange(folder, scratch / "partner");
-  copy_kept(own, folder, 2, true);
+  copy_kept(own, folder, true);
   EXPECT_THAT(holes({}), ::testing::Contains(::testing::HasSubstr("kept input")));
 
   copy_kept(own, folder);

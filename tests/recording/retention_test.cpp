@@ -11,7 +11,7 @@ using ::testing::ElementsAre;
 using ::testing::IsEmpty;
 namespace fs = std::filesystem;
 
-TEST_F(Aging, AFullDiskKeepsTheLatestShowWhateverItsNumbers) {
+TEST_P(Aging, AFullDiskKeepsTheLatestShowWhateverItsNumbers) {
   const Path trial = store(0, 0, 1, 0);
   const SegmentId before = end();
   const std::array semifinal{store(100, 1, 3, before), store(150, 1, 3, last)};
@@ -39,29 +39,29 @@ TEST_F(Aging, AFullDiskKeepsTheLatestShowWhateverItsNumbers) {
 }
 
 // A day later its numbers have almost caught up with those of the term that it missed.
-TEST_F(Aging, APruneKeepsTheNextDaysShowOfAServerThatMissedATerm) {
+TEST_P(Aging, APruneKeepsTheNextDaysShowOfAServerThatMissedATerm) {
   store(0, 0, 2, 0);
   const SegmentId before = last;
   const std::array rest{store(50, 0, 3, before), store(100, 0, 3, last)};
   end();
   const std::array final{store(200, 20, 2, before), store(250, 20, 2, last)};
   end();
-  ASSERT_TRUE(prune_archive(data, fs::file_size(final[0]) + fs::file_size(final[1])));
+  ASSERT_TRUE(prune(fs::file_size(final[0]) + fs::file_size(final[1])));
   EXPECT_FALSE(fs::exists(rest[0]));
   EXPECT_TRUE(fs::exists(final[0]) && fs::exists(final[1]));
 }
 
-TEST_F(Aging, NorDoesItsFloorCoverTheShowAfterThat) {
+TEST_P(Aging, NorDoesItsFloorCoverTheShowAfterThat) {
   store(0, 0, 3, 0);
   store(100, 20, 2, 0);
   const SegmentId second = end();
   store(200, 21, 4, second);
-  ASSERT_TRUE(prune_archive(data, 0));
+  ASSERT_TRUE(prune(0));
   ASSERT_TRUE(read_notes(data)->is_pruned(second));
   EXPECT_FALSE(read_notes(data)->is_pruned(number_at(kShowBegins - kAgo + 22h, 2)));
 }
 
-TEST_F(Aging, ALaterShowOfAServerThatMissedATermDoesNotSplitTheEarlierOne) {
+TEST_P(Aging, ALaterShowOfAServerThatMissedATermDoesNotSplitTheEarlierOne) {
   store(0, 0, 2, 0);
   const SegmentId before = last;
   store(50, 0, 3, before);
@@ -71,7 +71,7 @@ TEST_F(Aging, ALaterShowOfAServerThatMissedATermDoesNotSplitTheEarlierOne) {
   EXPECT_EQ(open({.event = "1"}).clips().back().segment, ended);
 }
 
-TEST_F(Aging, EachOfTheTwoKeepsItsOwnEnd) {
+TEST_P(Aging, EachOfTheTwoKeepsItsOwnEnd) {
   for (const Duration later : std::array<Duration, 2>{5min, 20h}) {
     for (const Joint joint : {Joint::kExact, Joint::kLoose, Joint::kUnsaid}) {
       for (const auto& [ends_first, ends_second] : {std::pair{true, true}, {true, false}, {false, true}}) {
@@ -103,7 +103,7 @@ TEST_F(Aging, EachOfTheTwoKeepsItsOwnEnd) {
   }
 }
 
-TEST_F(Aging, AndAnswersForAllOfItself) {
+TEST_P(Aging, AndAnswersForAllOfItself) {
   for (const auto& [lost, event] : {std::pair{0, "1"}, {1, "1"}, {2, "2"}, {3, "2"}}) {
     fs::remove_all(data);
     store(0, 0, 2, 0);
@@ -120,7 +120,7 @@ TEST_F(Aging, AndAnswersForAllOfItself) {
 }
 
 // It was still up when its partner began the next show, in a later term.
-TEST_F(Aging, ALoneShowNeitherFollowsNorEndsAtAHigherNumberThatItHasOnlyHeardOf) {
+TEST_P(Aging, ALoneShowNeitherFollowsNorEndsAtAHigherNumberThatItHasOnlyHeardOf) {
   store(0, 0, 1, 0);
   const SegmentId before = end();
   ASSERT_TRUE(write_note(data, NoteKind::kReached, number_at(kShowBegins - kAgo + 1h, 2)));
@@ -138,14 +138,14 @@ TEST_F(Aging, ALoneShowNeitherFollowsNorEndsAtAHigherNumberThatItHasOnlyHeardOf)
   EXPECT_THAT(open().holes(), Not(IsEmpty()));
 }
 
-TEST_F(Aging, NorIsThatNumberABreakInAShowThatWasEnded) {
+TEST_P(Aging, NorIsThatNumberABreakInAShowThatWasEnded) {
   const SegmentId heard = first_in_chunk(store(0, 0, 2, 0));
   end();
   store(100, 7 * 24, 1, heard, Joint::kRestarts);
   EXPECT_THAT(read_notes(data)->breaks, IsEmpty());
 }
 
-TEST_F(Aging, AnEndThatWasTakenBackMovesNoNumberAfterAPrune) {
+TEST_P(Aging, AnEndThatWasTakenBackMovesNoNumberAfterAPrune) {
   store(0, 0, 1, 0);
   end_with_time();
   store(50, 0, 2, last, Joint::kExact);
@@ -159,7 +159,7 @@ TEST_F(Aging, AnEndThatWasTakenBackMovesNoNumberAfterAPrune) {
 }
 
 // The open term had gone on in the numbers of term 2.
-TEST_F(Aging, AnOpenTermThatWasHandedOverIsNoDoubtInTheShowOfTheDayBefore) {
+TEST_P(Aging, AnOpenTermThatWasHandedOverIsNoDoubtInTheShowOfTheDayBefore) {
   const Duration later = kTermSpan * 1ms - 1min;
   store(0, 0, 1, 0);
   store(100, 0, 1, last, Joint::kLoose);
@@ -168,7 +168,7 @@ TEST_F(Aging, AnOpenTermThatWasHandedOverIsNoDoubtInTheShowOfTheDayBefore) {
   EXPECT_THAT(open({.event = "1"}).holes(), IsEmpty());
 }
 
-TEST_F(Aging, ButItIsInAGapOfAnOriginThatWentOnBesideIt) {
+TEST_P(Aging, ButItIsInAGapOfAnOriginThatWentOnBesideIt) {
   store(0, 0, 1, 0);
   store(100, 0, 1, last, Joint::kLoose);
   end();
@@ -176,12 +176,12 @@ TEST_F(Aging, ButItIsInAGapOfAnOriginThatWentOnBesideIt) {
   EXPECT_FALSE(open({.event = "1"}).holes().empty());
 }
 
-TEST_F(Aging, NorDoesItUseTheMissedTermsNumbers) {
+TEST_P(Aging, NorDoesItUseTheMissedTermsNumbers) {
   const EventTime takeover = kShowBegins;
   known_issue([&] { EXPECT_NE(number_at(takeover + 27h + 46min + 40s, 2), number_at(takeover, 3)); });
 }
 
-TEST_F(Aging, AnExportFailsWhereTwoShowsHaveTheSameNumbers) {
+TEST_P(Aging, AnExportFailsWhereTwoShowsHaveTheSameNumbers) {
   for (const bool later_begins_first : {false, true}) {
     fs::remove_all(data);
     auto earlier = numbered(show.cuts(0, show.starts[100]), 3);
@@ -199,7 +199,7 @@ TEST_F(Aging, AnExportFailsWhereTwoShowsHaveTheSameNumbers) {
   }
 }
 
-TEST_F(Aging, AnOpenTermBesideWhichAnEarlierOneWentOnMayHavePublishedMore) {
+TEST_P(Aging, AnOpenTermBesideWhichAnEarlierOneWentOnMayHavePublishedMore) {
   store(0, 0, 1, 0);
   end();
   ASSERT_TRUE(write_note(data, NoteKind::kOpen, number_at(kShowBegins - kAgo + 1s, 2), 2));
@@ -207,7 +207,7 @@ TEST_F(Aging, AnOpenTermBesideWhichAnEarlierOneWentOnMayHavePublishedMore) {
     EXPECT_FALSE(open({.event = event}).holes().empty()) << event;
 }
 
-TEST_F(Aging, AShowThatIsKeptWhileAHigherOneGoesIsStillOwed) {
+TEST_P(Aging, AShowThatIsKeptWhileAHigherOneGoesIsStillOwed) {
   store(100, 1, 3, 0);
   store(150, 1, 3, last);
   const Path final = store(250, 2, 1, 0);
@@ -217,18 +217,18 @@ TEST_F(Aging, AShowThatIsKeptWhileAHigherOneGoesIsStillOwed) {
   EXPECT_FALSE(open().holes().empty());
 }
 
-TEST_F(Aging, AFloorLeavesOutTheNumbersOfAShowThatIsYetToCome) {
+TEST_P(Aging, AFloorLeavesOutTheNumbersOfAShowThatIsYetToCome) {
   store(0, 0, 1, 0);
   const SegmentId before = end();
   store(100, 1, 3, before);
   store(150, 1, 3, last);
-  ASSERT_TRUE(prune_archive(data, 0));
+  ASSERT_TRUE(prune(0));
   const Notes notes = read_notes(data).value();
   EXPECT_TRUE(notes.is_pruned(before + 1000)) << "a replaced origin may have gone on";
   EXPECT_FALSE(notes.is_pruned(number_at(kShowBegins - kAgo + 2h, 1)));
 }
 
-TEST_F(Aging, WhatWasLostGoesWithWhatFollowsIt) {
+TEST_P(Aging, WhatWasLostGoesWithWhatFollowsIt) {
   store(0, 0, 1, 0);
   const Path lost = store(100, 1, 3, end());
   store(200, 2, 5, end());
@@ -241,21 +241,21 @@ TEST_F(Aging, WhatWasLostGoesWithWhatFollowsIt) {
   EXPECT_THAT(open().holes(), IsEmpty());
 }
 
-TEST_F(Aging, AFloorExcusesNoHoleBehindWhatIsPutBack) {
+TEST_P(Aging, AFloorExcusesNoHoleBehindWhatIsPutBack) {
   const Path first = store(0, 0, 1, 0);
   fs::copy(first, scratch / "backup");
   store(50, 0, 1, last);
   store(200, 0, 1, end());
   store(250, 0, 1, last);
   end();
-  ASSERT_TRUE(prune_archive(data, 0));
+  ASSERT_TRUE(prune(0));
   ASSERT_THAT(open().holes(), IsEmpty());
   fs::copy(scratch / "backup", first);
   for (const std::string event : {"", "1"}) EXPECT_FALSE(open({.event = event}).holes().empty()) << event;
   EXPECT_FALSE(list_segments(data, [](const Segment&) { return Result<>{}; })->empty());
 }
 
-TEST_F(Aging, NorOneThatReachesIntoLaterTerms) {
+TEST_P(Aging, NorOneThatReachesIntoLaterTerms) {
   for (const bool ends_in_hole : {false, true}) {
     fs::remove_all(data);
     store(0, 0, 1, 0);
@@ -271,7 +271,7 @@ TEST_F(Aging, NorOneThatReachesIntoLaterTerms) {
   }
 }
 
-TEST_F(Aging, NorOneThatIsAsLongAsABreak) {
+TEST_P(Aging, NorOneThatIsAsLongAsABreak) {
   for (const bool was_break : {false, true}) {
     fs::remove_all(data);
     store(0, 0, 1, 0);
@@ -287,7 +287,7 @@ TEST_F(Aging, NorOneThatIsAsLongAsABreak) {
   }
 }
 
-TEST_F(Aging, LocalTimesAnswerForEveryShowWhateverItsNumbers) {
+TEST_P(Aging, LocalTimesAnswerForEveryShowWhateverItsNumbers) {
   store(0, 0, 1, 0);
   const SegmentId before = end();
   store(100, 1, 3, before);
@@ -304,7 +304,7 @@ TEST_F(Aging, LocalTimesAnswerForEveryShowWhateverItsNumbers) {
 }
 
 // Only those two are left, and neither may go. That must not stop the next show.
-TEST_F(Aging, TheHighestNumbersGiveWayOnceHigherOnesAreWritten) {
+TEST_P(Aging, TheHighestNumbersGiveWayOnceHigherOnesAreWritten) {
   struct FilledDisk : Disk {
     bool write(const Fd& file, std::size_t offset, ByteView bytes) override {
       return fs::exists(filler) ? (errno = ENOSPC, false) : Disk::write(file, offset, bytes);
@@ -320,7 +320,7 @@ TEST_F(Aging, TheHighestNumbersGiveWayOnceHigherOnesAreWritten) {
   EXPECT_TRUE(Archive::open(data, filled, {.oldest_gives_way = true})->commit(next));
 }
 
-TEST_F(Aging, TheCopyOfARottenRecordGoesWithItsChunk) {
+TEST_P(Aging, TheCopyOfARottenRecordGoesWithItsChunk) {
   const Segment tenth = read_chunk(store(0, 0, 1, 0))->segments.at(10);
   store(50, 0, 1, last);
   {
@@ -333,14 +333,14 @@ TEST_F(Aging, TheCopyOfARottenRecordGoesWithItsChunk) {
   EXPECT_THAT(open().holes(), IsEmpty());
 }
 
-TEST_F(Aging, AStartPrunesWithoutWaitingForAWrite) {
+TEST_P(Aging, AStartPrunesWithoutWaitingForAWrite) {
   store(0, 0, 1, 0);
   const Path newest = store(50, 0, 1, last);
   ASSERT_TRUE(Archive::open(data, disk, {.keep_bytes = 1}));
   EXPECT_THAT(list_chunks(copies_in(data)).value(), ElementsAre(newest));
 }
 
-TEST_F(Aging, AnOpenTermIsNoDoubtInAnEventThatWasEndedHoursBefore) {
+TEST_P(Aging, AnOpenTermIsNoDoubtInAnEventThatWasEndedHoursBefore) {
   for (const int hour : {3, 7 * 24}) {
     fs::remove_all(data);
     store(0, 0, 1, 0);
@@ -354,6 +354,8 @@ TEST_F(Aging, AnOpenTermIsNoDoubtInAnEventThatWasEndedHoursBefore) {
     EXPECT_FALSE(open({.event = "last"}).holes().empty()) << hour;
   }
 }
+
+INSTANTIATE_TEST_SUITE_P(Format, Aging, ::testing::Values(3, 4), ::testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace mixcast::testing

@@ -39,7 +39,7 @@ class Straying : public Aging {
   SegmentId first_end = 0;
 };
 
-TEST_F(Straying, TheFirstShowAnswersForAllOfItself) {
+TEST_P(Straying, TheFirstShowAnswersForAllOfItself) {
   for (const Duration later : kLater) {
     for (const Joint joint : {Joint::kExact, Joint::kLoose}) {
       for (const auto& lost : std::vector<std::vector<int>>{{0}, {1}, {2}, {1, 2}}) {
@@ -56,7 +56,7 @@ TEST_F(Straying, TheFirstShowAnswersForAllOfItself) {
   }
 }
 
-TEST_F(Straying, ALoneShowThatHasLostItsBeginningDoesNotJoinTheOneBefore) {
+TEST_P(Straying, ALoneShowThatHasLostItsBeginningDoesNotJoinTheOneBefore) {
   hold_first(Joint::kExact);
   store(200, 5min, 1, left_at, Joint::kRestarts);
   const SegmentId second = last;
@@ -69,7 +69,7 @@ TEST_F(Straying, ALoneShowThatHasLostItsBeginningDoesNotJoinTheOneBefore) {
   EXPECT_FALSE(open({.event = "last"}).holes().empty());
 }
 
-TEST_F(Straying, ALoneShowThatNobodyEndedIsWholeWhenTheOneBeforeGivesWay) {
+TEST_P(Straying, ALoneShowThatNobodyEndedIsWholeWhenTheOneBeforeGivesWay) {
   for (const Duration later : {kLater[1], kLater[0]}) {
     hold_first(Joint::kExact);
     store(200, later, 1, left_at, Joint::kRestarts);
@@ -84,7 +84,7 @@ TEST_F(Straying, ALoneShowThatNobodyEndedIsWholeWhenTheOneBeforeGivesWay) {
   EXPECT_THAT(names(), ElementsAre("3"));
 }
 
-TEST_F(Straying, ItKeepsItsNumberAlsoIfNobodyEndedTheFirst) {
+TEST_P(Straying, ItKeepsItsNumberAlsoIfNobodyEndedTheFirst) {
   for (const int hour : {1, 7 * 24}) {
     fs::remove_all(data);
     store(0, 0, 1, 0);
@@ -99,7 +99,7 @@ TEST_F(Straying, ItKeepsItsNumberAlsoIfNobodyEndedTheFirst) {
 }
 
 // The chunk with the highest numbers stays, though the first lone show is later.
-TEST_F(Straying, WhatIsLeftOfTheFirstShowKeepsItsNumber) {
+TEST_P(Straying, WhatIsLeftOfTheFirstShowKeepsItsNumber) {
   hold_first(Joint::kExact);
   store(200, 1, 1, left_at, Joint::kRestarts);
   store(300, 2, 1, end(), Joint::kBeginsEvent);
@@ -107,14 +107,14 @@ TEST_F(Straying, WhatIsLeftOfTheFirstShowKeepsItsNumber) {
   EXPECT_THAT(names(), ElementsAre("1", "3"));
 }
 
-TEST_F(Straying, NoTimeCountsFromWhatAPruneHasLeftOfIt) {
+TEST_P(Straying, NoTimeCountsFromWhatAPruneHasLeftOfIt) {
   hold_first(Joint::kExact);
   hold_rest(1h);
   ASSERT_TRUE(give_way());
   EXPECT_FALSE(Recording::open(data, {.event = open().events().front().name, .from = "0:01"}));
 }
 
-TEST_F(Straying, EventsKeepTheirNumbersAndStayWholeWhileTheyArePruned) {
+TEST_P(Straying, EventsKeepTheirNumbersAndStayWholeWhileTheyArePruned) {
   for (const Duration later : kLater) {
     for (const bool ends_second : {true, false}) {
       hold_first(Joint::kLoose);
@@ -131,19 +131,19 @@ TEST_F(Straying, EventsKeepTheirNumbersAndStayWholeWhileTheyArePruned) {
   }
 }
 
-TEST_F(Straying, ABreakFromWhichAnotherServerWentOnIsNone) {
+TEST_P(Straying, ABreakFromWhichAnotherServerWentOnIsNone) {
   hold_first(Joint::kLoose);
   hold_rest(1h);
   note_false_break();
   EXPECT_THAT(names(), ElementsAre("1", "2", "3"));
   ASSERT_TRUE(give_way());
   EXPECT_THAT(names(), ElementsAre("1", "2", "3"));
-  ASSERT_TRUE(prune_archive(data, 0));
+  ASSERT_TRUE(prune(0));
   EXPECT_THAT(names(), ElementsAre("3"));
 }
 
 // After a handover the partner goes on in the same numbers, so nothing is a stray.
-TEST_F(Straying, NorDoesAShowThatWasHandedOverLoseItsEndOrItsNumber) {
+TEST_P(Straying, NorDoesAShowThatWasHandedOverLoseItsEndOrItsNumber) {
   store(0, 0, 1, 0);
   left_at = last - 10;
   const Path tail = store(50, 0, 1, last);
@@ -155,7 +155,7 @@ TEST_F(Straying, NorDoesAShowThatWasHandedOverLoseItsEndOrItsNumber) {
   EXPECT_FALSE(open({.event = "1"}).holes().empty());
 }
 
-TEST_F(Straying, ABreakFromWhichNobodyWentOnOutlastsAPrune) {
+TEST_P(Straying, ABreakFromWhichNobodyWentOnOutlastsAPrune) {
   store(0, 0, 1, 0);
   store(100, 1, 1, last, Joint::kRestarts);
   ASSERT_TRUE(give_way());
@@ -163,7 +163,7 @@ TEST_F(Straying, ABreakFromWhichNobodyWentOnOutlastsAPrune) {
   EXPECT_TRUE(Recording::open(data, {.event = "2", .from = "0:01"}));
 }
 
-TEST_F(Straying, ALaterShowDoesNotBridgeAPrunedBreak) {
+TEST_P(Straying, ALaterShowDoesNotBridgeAPrunedBreak) {
   for (const Joint joint : {Joint::kRestarts, Joint::kLoose}) {
     fs::remove_all(data);
     store(0, 0, 1, 0);
@@ -177,7 +177,7 @@ TEST_F(Straying, ALaterShowDoesNotBridgeAPrunedBreak) {
   }
 }
 
-TEST_F(Straying, ABreakBeforeALoneShowOutlastsTheLossOfTheShowBefore) {
+TEST_P(Straying, ABreakBeforeALoneShowOutlastsTheLossOfTheShowBefore) {
   const Path lost = store(0, 0, 1, 0);
   store(100, 2, 1, last, Joint::kRestarts);
   store(200, 4, 2, last, Joint::kLoose);
@@ -186,7 +186,7 @@ TEST_F(Straying, ABreakBeforeALoneShowOutlastsTheLossOfTheShowBefore) {
 }
 
 // The other server has not heard of the second show, so no run names its last segment.
-TEST_F(Straying, LoneShowsOnAlternatingServersKeepTheirNumbers) {
+TEST_P(Straying, LoneShowsOnAlternatingServersKeepTheirNumbers) {
   store(0, 0, 1, 0);
   end_with_time();
   const SegmentId first = last;
@@ -198,7 +198,7 @@ TEST_F(Straying, LoneShowsOnAlternatingServersKeepTheirNumbers) {
   EXPECT_THAT(names(), ElementsAre("3", "4"));
 }
 
-TEST_F(Straying, AnEarlierTakeoverDoesNotBridgeTheBreakAfterALostLoneShow) {
+TEST_P(Straying, AnEarlierTakeoverDoesNotBridgeTheBreakAfterALostLoneShow) {
   hold_first(Joint::kExact);
   store(200, 2, 1, left_at, Joint::kRestarts);
   const Path lost = store(250, 4, 1, last, Joint::kRestarts);
@@ -209,7 +209,7 @@ TEST_F(Straying, AnEarlierTakeoverDoesNotBridgeTheBreakAfterALostLoneShow) {
   EXPECT_EQ(names().back(), "5");
 }
 
-TEST_F(Straying, SeveralLoneShowsKeepTheirNumbersWhenTheTakeoverIsPruned) {
+TEST_P(Straying, SeveralLoneShowsKeepTheirNumbersWhenTheTakeoverIsPruned) {
   hold_first(Joint::kExact);
   store(200, 2, 1, left_at, Joint::kRestarts);
   note_false_break();
@@ -221,7 +221,7 @@ TEST_F(Straying, SeveralLoneShowsKeepTheirNumbersWhenTheTakeoverIsPruned) {
   EXPECT_THAT(names(), ElementsAre("2", "3", "4", "5"));
 }
 
-TEST_F(Straying, LoneShowsOnBothServersStayWholeWhenTheTakeoverIsPruned) {
+TEST_P(Straying, LoneShowsOnBothServersStayWholeWhenTheTakeoverIsPruned) {
   hold_first(Joint::kExact);
   store(200, 2, 1, left_at, Joint::kRestarts);
   note_false_break();
@@ -238,16 +238,17 @@ TEST_F(Straying, LoneShowsOnBothServersStayWholeWhenTheTakeoverIsPruned) {
   EXPECT_TRUE(recording && recording->holes().empty());
 }
 
-TEST_F(Straying, AShowThatBeganAloneMissesThatHalf) {
+TEST_P(Straying, AShowThatBeganAloneMissesThatHalf) {
   hold_first(Joint::kExact);
   const Path lost = store(200, 2, 1, left_at, Joint::kRestarts);
   store(250, 2, 3, first_end, Joint::kFollowsEnd);
   end_with_time();
+  note_ordinals(data);  // Before that, nothing in format 3 names the lone run.
   fs::remove(lost);
   EXPECT_FALSE(open({.event = "last"}).holes().empty());
 }
 
-TEST_F(Straying, AnEndAfterARestartIsNotPutIntoAShowThatWasOnlyHeardOf) {
+TEST_P(Straying, AnEndAfterARestartIsNotPutIntoAShowThatWasOnlyHeardOf) {
   const SegmentId heard = number_at(kShowBegins - kAgo + 1h, 2);
   const auto end_at = [&](int hour) {
     return LonePast{read_notes(data).value(), last}.end_before(number_at(kShowBegins - kAgo + hour * 1h, 1),
@@ -261,6 +262,8 @@ TEST_F(Straying, AnEndAfterARestartIsNotPutIntoAShowThatWasOnlyHeardOf) {
   store(100, 2, 1, last, Joint::kBeginsEvent);
   EXPECT_EQ(end_at(3), last);
 }
+
+INSTANTIATE_TEST_SUITE_P(Format, Straying, ::testing::Values(3, 4), ::testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace mixcast::testing

@@ -2,6 +2,7 @@
 
 #include "origin/archive/kept/redundancy.h"
 #include "tests/recording/kept.h"
+#include "tests/support/known_issue.h"
 
 namespace mixcast::testing {
 namespace {
@@ -10,6 +11,8 @@ using ::testing::Contains;
 using ::testing::HasSubstr;
 using ::testing::IsEmpty;
 namespace fs = std::filesystem;
+
+using Phase = standby::SpareCopier::Phase;
 
 class WholeInput : public Kept {
  protected:
@@ -40,8 +43,22 @@ class WholeInput : public Kept {
   [[nodiscard]] bool is_copied() const {
     return std::ranges::all_of(files(), [&](const Path& file) {
       const Path copy = kept_in(partner) / file.filename();
-      return fs::exists(copy) && contents(copy) == contents(file) && read_mark(copy) == read_mark(file);
+      const auto is_same = [](const Segment& one, const Segment& other) {
+        return std::tie(one.id, one.born, one.source, one.media) ==
+               std::tie(other.id, other.born, other.source, other.media);
+      };
+      return size_of(copy) == size_of(file) && read_chunk(copy)->damage.empty() &&
+             std::ranges::equal(read_chunk(copy)->segments, read_chunk(file)->segments, is_same) &&
+             contents(held_beside(copy)) == contents(held_beside(file));
     });
+  }
+
+  // Runs until that server may leave, and returns how long that took.
+  static Duration time_to_leave(SparePair& pair, std::size_t side) {
+    const Instant began = pair.now;
+    pair.servers.at(side).copier.set_phase(pair.now, Phase::kSealed);
+    while (!pair.servers.at(side).copier.may_leave(pair.now)) pair.run_for(50ms);
+    return pair.now - began;
   }
 
   Path partner = scratch / "partner";
@@ -97,20 +114,15 @@ TEST_F(WholeInput, ALoneOriginRemovesWhatWaitedOnceItHasPublishedIt) {
 
 TEST_F(WholeInput, AFileIsCopiedWhileItGrowsAndComesBackToAnEmptyDisk) {
   start(false);
-  Courier ours{folder, disk};
-  Courier theirs{partner, disk};
-  const auto exchange = [&](bool is_final) {
-    return theirs.take(1, ours.answer(2, theirs.ask(1, false), is_final).first);
-  };
+  SparePair pair{folder, partner, disk};
   for (int from = 0; from < 300; from += 5) {
     take(from, from + 5);
     sweep();
-    ASSERT_TRUE(exchange(false).is_behind);
-    ASSERT_FALSE(exchange(false).is_behind);
+    pair.note_written(keeper->take_commits());
+    pair.run_for(200ms);
     ASSERT_TRUE(is_copied());
+    for (const auto& server : pair.servers) ASSERT_TRUE(from < 10 || !server.copier.is_on_one_disk(pair.now));
   }
-  EXPECT_FALSE(exchange(false).is_done);
-  EXPECT_TRUE(exchange(true).is_done);
 
   fs::remove_all(kept_in(folder));
   copy_kept(partner, folder);
@@ -129,6 +141,129 @@ TEST_F(WholeInput, ACopyThatAPowerCutHasTornIsRepaired) {
   sweep();
   copy_kept(folder, partner);
   EXPECT_TRUE(is_copied());
+}
+
+TEST_F(WholeInput, ARottenRecordIsRepairedFromThePartnerWithoutARestart) {
+  start(false);
+  take(0, 300);
+  sweep();
+  SparePair pair{folder, partner, disk};
+  pair.run_for(3s);
+  flip_bit(files().at(0), 5000);
+  flip_bit(list_kept(partner)->at(0), 50'000);
+  ASSERT_THAT(holes({}), Contains(HasSubstr("is damaged")));
+  pair.run_for(15s);
+  EXPECT_TRUE(is_copied() && exports(show.frames(0, 300)));
+  EXPECT_THAT(holes({}), IsEmpty());
+}
+
+TEST_F(WholeInput, AnEndedEventsExportNamesInputThatIsNotSealed) {
+  start(false);
+  store(cuts(kTheirs, 0, 300));
+  take(0, 290);
+  sweep();
+  end_at(300);
+  fs::copy(folder, partner, fs::copy_options::recursive);
+  EXPECT_THAT(Recording::open(partner)->remarks(), Contains(HasSubstr("may have read more")));
+  start(false);  // The first process has crashed.
+  copy_kept(folder, partner);
+  EXPECT_THAT(Recording::open(partner)->remarks(), IsEmpty());
+}
+
+TEST_F(WholeInput, WhatAServerThatMissedTheEndHadReadIsCopiedAfterItsRestart) {
+  start(false);
+  store(cuts(kTheirs, 0, 100));
+  fs::copy(folder, partner, fs::copy_options::recursive);
+  take(0, 200);
+  sweep();
+  start(false);
+  const Path away = std::exchange(folder, partner);
+  end_at(200);
+  copy_kept(away, folder);
+  EXPECT_TRUE(exports(show.frames(0, 200), {.event = "1"}));
+  EXPECT_THAT(holes({.event = "1"}), IsEmpty());
+}
+
+TEST_F(WholeInput, ACopyThatBrokeOffFailsNothingOnceTheSenderHasDroppedWhatNoExportUses) {
+  stand_by();
+  fs::copy(folder, partner);
+  copy_kept(folder, partner, true);
+  const std::size_t before = files().size();
+  for (Thinner thinner{folder, {}, disk}; thinner.step();) continue;
+  ASSERT_LT(files().size(), before);
+  const Path sender = std::exchange(folder, partner);
+  EXPECT_THAT(holes({}), Contains(HasSubstr("kept input")));
+  copy_kept(sender, folder);
+  EXPECT_TRUE(exports(show.stream));
+  EXPECT_THAT(holes({}), IsEmpty());
+}
+
+class Parting : public WholeInput {
+ protected:
+  Parting() {
+    start(false);
+    pair.run_for(2s);
+  }
+
+  void write(int from, int to) {
+    take(from, to);
+    sweep();
+    pair.note_written(keeper->take_commits());
+  }
+
+  SparePair pair{folder, partner, disk};
+};
+
+TEST_F(Parting, AServerStaysUntilItHasAllThatItsPartnerHasSealed) {
+  pair.servers[0].copier.set_phase(pair.now, Phase::kEnding);
+  pair.servers[1].copier.set_phase(pair.now, Phase::kSealed);
+  for (int i = 0; i < 8; ++i, pair.run_for(1s)) ASSERT_FALSE(pair.servers[1].copier.may_leave(pair.now));
+  write(0, 100);
+  EXPECT_LT(time_to_leave(pair, 0), 1s);
+  pair.is_cut = true;
+  EXPECT_LT(time_to_leave(pair, 1), 1s);
+  EXPECT_TRUE(is_copied());
+}
+
+TEST_F(Parting, TheLiveInputOfAPartnerThatHasStartedSinceIsNoReasonToStay) {
+  pair.servers[1].copier.set_phase(pair.now, Phase::kSealed);
+  int frame = 0;
+  for (; frame < 500 && !pair.servers[1].copier.may_leave(pair.now); frame += 5, pair.run_for(200ms))
+    write(frame, frame + 5);
+  EXPECT_GT(frame * kFrameTime, 2s);
+  EXPECT_LT(frame * kFrameTime, 4s);
+}
+
+TEST_F(Parting, APartnerThatStoresNothingShowsAsOneDiskAndIsAwaitedForTenSeconds) {
+  pair.stores_copies = false;
+  pair.servers[1].copier.set_phase(pair.now, Phase::kSealed);
+  write(0, 100);
+  const Duration stay = time_to_leave(pair, 0);
+  EXPECT_TRUE(10s < stay && stay < 11s);
+  for (const auto& server : pair.servers) EXPECT_TRUE(server.copier.is_on_one_disk(pair.now));
+}
+
+TEST_F(Parting, APartnerThatNeverStopsSendingIsAwaitedForTwoMinutes) {
+  pair.servers[0].copier.set_phase(pair.now, Phase::kEnding);
+  pair.servers[1].copier.set_phase(pair.now, Phase::kSealed);
+  int seconds = 0;
+  for (; seconds < 200 && !pair.servers[1].copier.may_leave(pair.now); ++seconds, pair.run_for(1s))
+    write(seconds, seconds + 1);
+  EXPECT_EQ(seconds, 121);
+}
+
+TEST_F(Parting, APartnerThatIsGoneIsAwaitedFromWhenItWasLastHeard) {
+  pair.is_cut = true;
+  pair.run_for(8s);
+  const Duration stay = time_to_leave(pair, 0);
+  EXPECT_TRUE(1s < stay && stay < 3s);
+}
+
+TEST_F(Parting, APartnerThatIsSilentFromTheEndOnDoesNotPassForHavingNothing) {
+  pair.is_cut = true;
+  const Duration stay = time_to_leave(pair, 0);
+  EXPECT_GT(stay, 9s);
+  known_issue([&] { EXPECT_GT(stay, 14s); });
 }
 
 TEST_F(WholeInput, WhereRoomIsShortOnlyWhatNoExportUsesGoesAndIsNotSentBack) {

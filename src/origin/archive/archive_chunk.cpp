@@ -246,9 +246,16 @@ Result<Chunk> read_chunk_edges(const ChunkFile& file) {
   return chunk;
 }
 
-Path chunk_path(const Path& folder, SegmentId first, Salt salt) {
-  return folder /
-         fmt::format("{:015}-{:016x}{}{}", first, static_cast<std::uint64_t>(salt), kFormat, kExtension);
+std::optional<ChunkName> parse_chunk_name(const Path& path) {
+  const std::optional<Salt> salt = salt_in_name(path).value_or(std::nullopt);
+  const std::string name = path.stem();
+  if (!salt) return std::nullopt;
+  return ChunkName{*salt, name.end()[-2] == '-' ? name.back() - '0' : 1};
+}
+
+Path chunk_path(const Path& folder, SegmentId first, Salt salt, int format) {
+  return folder / fmt::format("{:015}-{:016x}{}{}", first, static_cast<std::uint64_t>(salt),
+                              format > 1 ? kFormats.at(format - 2) : "", kExtension);
 }
 
 SegmentId first_in_chunk(const Path& path) { return std::strtoll(path.filename().c_str(), nullptr, 10); }

@@ -58,7 +58,13 @@ Result<Chunk> read_chunk(const Path& path, SegmentId synced = -1);
 
 inline constexpr SegmentId kAllSynced = INT64_MAX;
 
-Path chunk_path(const Path& folder, SegmentId first, Salt salt);
+struct ChunkName {
+  Salt salt{};
+  int format = 4;
+};
+// Nothing for a chunk without a salt, or of a later format.
+std::optional<ChunkName> parse_chunk_name(const Path& path);
+Path chunk_path(const Path& folder, SegmentId first, Salt salt, int format = ChunkName{}.format);
 SegmentId first_in_chunk(const Path& path);
 // Whether it is of format 4.
 bool names_runs(const Path& path);

@@ -77,6 +77,9 @@ Catalog::Catalog(StoredRuns runs, Notes notes, const std::set<RunNote>& run_note
   std::multimap<EventTime, StoredRun*> by_time;
   for (StoredRun& run : runs_) {
     if (run.follows_end()) ends_.insert(run.previous);
+    // A server that had left in mid-event notes a break when it is back. But this run had gone on from there.
+    if (run.known.number == run.previous && run.began - run.known.born <= kLongestBreak)
+      notes_.breaks.erase(run.previous);
     by_time.emplace(run.began, &run);
   }
   const auto ends = find_ends();
@@ -150,9 +153,14 @@ std::multimap<const StoredRun*, Catalog::End> Catalog::find_ends() const {
   for (const SegmentId last : ends_) {
     const StoredRun* ended = run_towards(last);
     const Note* note = notes_.find_end(last);
+    const auto is_of_its_event = [&](const StoredRun& run) {
+      if (note != nullptr && note->event.random != 0) return run.id.event == note->event;
+      return run.id.first == 0 && run.id.term != 0 &&
+             was_numbered_between({NoteKind::kEnd, last, kLastTerm}, run.began,
+                                  run.last_born + kLongestRelief);
+    };
     for (const StoredRun& run : runs_) {
-      if (note != nullptr && note->event.random != 0 && run.id.event == note->event && run.first <= last &&
-          holder_of(last) == nullptr)
+      if (holder_of(last) == nullptr && !notes_.is_pruned(last) && run.first <= last && is_of_its_event(run))
         ended = &run;
     }
     ends.emplace(ended, End{last, note != nullptr ? std::optional{note->time} : std::nullopt});

@@ -145,7 +145,9 @@ class Proof {
     if (next == nullptr) return {behind, nullptr, events_.size()};
     // A server that has missed a term numbers a show of its own below that term's.
     if (next->first < number) return {nullptr, is_first(*next) ? nullptr : next, next->event};
-    const bool is_apart = is_first(*next) && catalog_.has_border(number, next->first - 1);
+    const bool took_over = !next->follows_end() && next->known.number == number &&
+                           next->began - next->known.born <= kLongestBreak && !notes_.ends.contains(number);
+    const bool is_apart = is_first(*next) && !took_over && catalog_.has_border(number, next->first - 1);
     return {behind, is_apart ? nullptr : next, next->event};
   }
 
@@ -200,6 +202,13 @@ class Proof {
     } else {
       add_missing(run.previous, place(run.previous, &run));
     }
+  }
+
+  // Of a run that follows no segment. If etcd showed a term before it, that one's notes settle the doubt.
+  [[nodiscard]] bool was_blind(const StoredRun& run) const {
+    return run.id.term != 0 && std::ranges::none_of(notes_.of_terms, [&](const Note& note) {
+             return note.kind == NoteKind::kOpen && note.number == 0 && note.term < run.id.term;
+           });
   }
 
   // Whether a show of another day has used the numbers just before it, so that each hides a part of the

@@ -175,11 +175,15 @@ void Recording::name_input_beside(const Excerpt& excerpt, const EditList& list, 
 // A standby that is cut off looks like one that has stopped, so this fails nothing.
 void Recording::name_absent_standby() {
   if (clips_.empty()) return;
-  const auto reach = partners_input_reaches(folder_, clips_.front().born, clips_.back().born);
-  if (!reach || *reach + 2s >= clips_.back().born) return;
-  remarks_.push_back(
-      fmt::format("no standby's input is here from {} on; one that was cut off may have read more",
-                  to_local_time(*reach)));
+  const auto has_ended = [&](const Event& each) {
+    return each.ended() && each.last_born >= clips_.back().born;
+  };
+  const auto reach = partners_input_stops(folder_, clips_.front().born, clips_.back().born,
+                                          std::ranges::any_of(events_, has_ended));
+  if (!reach) return;
+  remarks_.push_back(fmt::format(
+      "no standby's input is known to be whole from {} on; one that was cut off may have read more",
+      to_local_time(*reach)));
 }
 
 void Recording::name_overrun(const Catalog& catalog) {

@@ -10,8 +10,6 @@ constexpr Duration kRetryDisk = 1s;
 // A disk that keeps a copy waiting for this long would hold up the show.
 constexpr Duration kSlowDisk = 1s;
 
-bool is_dialed(LinkId link) { return static_cast<std::uint64_t>(link) % 2 == 1; }
-
 }  // namespace
 
 Copier::Copier(const std::vector<Address>& partners, Progress stored, Notes notes, Term stored_term)
@@ -160,6 +158,7 @@ void Copier::borrow(Instant now, Source& source, CopyMessage message) {
 // A doubt that the partner has settled would only cost a sync here.
 bool Copier::still_counts(const Note& note, const Notes& theirs, const Numbers& offered) const {
   using enum NoteKind;
+  if (note.kind == kSpare) return shelf_.lacks(note.number) || note.term != 0;
   if (note.kind == kSeen) return shelf_.lacks(note.number) && !contains(offered, note.number);
   if (note.kind == kCutOff) return !theirs.of_terms.contains({kMet, note.number});
   const Note cut_off{kCutOff, note.number};
@@ -178,8 +177,9 @@ std::optional<Output> Copier::poll_source(Instant now, Source& source) {
   return LinkMessage{*source.link, encode(shelf_.held())};
 }
 
-// An end comes after the notes that it is judged by.
+// What is lacking is noted first, and an end after the notes that it is judged by.
 std::optional<Note> Copier::missing_note() const {
+  if (has_unstored(NoteKind::kSeen)) return *std::ranges::find(unstored_, NoteKind::kSeen, &Note::kind);
   if (!unstored_.empty()) return *unstored_.begin();
   if (!unstored_ends_.empty()) return *unstored_ends_.begin();
   for (const Source& source : sources_) {

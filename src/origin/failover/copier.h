@@ -26,6 +26,9 @@ class Copier {
   // The same for a note about a term.
   void note_term(const Note& note);
   [[nodiscard]] bool has_unstored_notes() const { return !unstored_.empty(); }
+  [[nodiscard]] bool has_unstored(NoteKind kind) const {
+    return std::ranges::count(unstored_, kind, &Note::kind) > 0;
+  }
   // Whether such a note waits for a disk that has not refused it.
   [[nodiscard]] bool awaits_note(Instant now) const {
     return !unstored_.empty() && (may_note_ == kNever || may_note_ <= now);

@@ -16,21 +16,28 @@ enum Flag : std::uint8_t {
   kSmallRows = 64
 };
 
-constexpr std::size_t kIntervalBytes = 12;
-constexpr std::size_t kSegmentHeaderBytes = 82;
-constexpr std::size_t kNoteBytes = 35;
+constexpr std::size_t kIntervalBytes = 16;
+constexpr std::size_t kSegmentHeaderBytes = 84;
+constexpr std::size_t kNoteBytes = 39;
 
 bool is_shared(const Note& note) {
   using enum NoteKind;
   return note.kind == kEnd || note.kind == kBreak || note.kind == kFloor ||
-         (note.kind >= kOpen && note.kind <= kMet);
+         (note.kind >= kOpen && note.kind <= kSpare);
+}
+
+// A spare's numbers are wider than a segment's.
+SegmentId read_number(Reader& in) {
+  const std::uint64_t number = in.u64();
+  if (number >> 62 != 0) in.reject();
+  return in.ok() ? static_cast<SegmentId>(number) : 0;
 }
 
 Numbers read_numbers(Reader& in) {
   Numbers numbers;
   while (in.remaining() > 0) {
-    const SegmentId first = in.u48();
-    numbers.add(from_to(first, in.u48()));
+    const SegmentId first = read_number(in);
+    numbers.add(from_to(first, read_number(in)));
   }
   return numbers;
 }
@@ -38,9 +45,10 @@ Numbers read_numbers(Reader& in) {
 Notes read_shared_notes(Reader& in) {
   Notes notes;
   while (in.remaining() > 0) {
-    const Note note{NoteKind{in.u8()},   in.u48(), in.u32(), in.u48(), EventTime{in.u48() * 1ms},
-                    {in.u32(), in.u64()}};
-    if (!is_shared(note) || note.term >= kLastTerm || (note.from != 0 && note.kind != NoteKind::kFloor))
+    const Note note{NoteKind{in.u8()}, read_number(in),           in.u32(),
+                    read_number(in),   EventTime{in.u48() * 1ms}, {in.u32(), in.u64()}};
+    if (!is_shared(note) || note.term >= kLastTerm ||
+        (note.from != 0 && note.kind != NoteKind::kFloor && note.kind != NoteKind::kSpare))
       in.reject();
     if (!in.ok()) break;
     notes.add(note);
@@ -55,7 +63,7 @@ EventTime read_time(Reader& in) {
 }
 
 Copy read_copy(Reader& in) {
-  Segment segment{.id = in.u48()};
+  Segment segment{.id = read_number(in)};
   segment.previous = in.u48();
   segment.born = read_time(in);
   segment.joint = Joint{in.u8()};
@@ -88,8 +96,8 @@ Bytes encode(const Numbers& numbers) {
   Writer out{bytes};
   out.u8(kNumbers);
   for (const auto& interval : numbers) {
-    out.u48(first(interval));
-    out.u48(last(interval));
+    out.u64(first(interval));
+    out.u64(last(interval));
   }
   return bytes;
 }
@@ -99,7 +107,7 @@ Bytes encode(const Copy& copy) {
   Bytes bytes(kSegmentHeaderBytes + segment.media.size());
   Writer out{bytes};
   out.u8(kSegment);
-  out.u48(segment.id);
+  out.u64(segment.id);
   out.u48(segment.previous);
   out.u64(segment.born.time_since_epoch().count());
   out.u8(static_cast<std::uint8_t>(segment.joint));
@@ -136,9 +144,9 @@ Bytes encode(const Notes& notes) {
   out.u8(kNotes);
   for (const auto& [kind, number, term, from, time, event] : shared) {
     out.u8(static_cast<std::uint8_t>(kind));
-    out.u48(number);
+    out.u64(number);
     out.u32(term);
-    out.u48(from);
+    out.u64(from);
     out.u48(time.time_since_epoch() / 1ms);
     out.u32(event.ordinal);
     out.u64(event.random);
@@ -158,6 +166,8 @@ Bytes encode(const Dealt& dealt) {
   if (dealt.dealing.chunk) append_chunk_mark(bytes, *dealt.dealing.chunk);
   return bytes;
 }
+
+bool is_copy(ByteView message) { return !message.empty() && message[0] == kSegment; }
 
 std::optional<CopyMessage> decode_copy_message(ByteView bytes) {
   Reader in{bytes};

@@ -10,6 +10,10 @@ namespace mixcast::standby {
 using mixcast::from_to;
 using mixcast::Numbers;
 
+// Spares are copied like segments, under numbers of their own: each writer has a range above this one.
+inline constexpr SegmentId kFirstSpare = SegmentId{1} << 61;
+inline constexpr SegmentId kCutsPerWriter = SegmentId{1} << 36;
+
 struct Copy {
   Segment segment;
 };
@@ -31,6 +35,7 @@ inline constexpr std::size_t kLongestCopyMessage = 1 << 20;
 [[nodiscard]] Bytes encode(const Copy& copy);
 [[nodiscard]] Bytes encode(const Notes& notes);
 [[nodiscard]] Bytes encode(const Dealt& dealt);
+[[nodiscard]] bool is_copy(ByteView message);
 // Nothing if it is malformed.
 [[nodiscard]] std::optional<CopyMessage> decode_copy_message(ByteView bytes);
 

@@ -15,6 +15,7 @@ namespace mixcast::standby {
 // An ordered stream of messages between two holders of the event's key. The member numbers those that it
 // dials, oddly. The driver gives even numbers to those that it answers, which begin with their first message.
 enum class LinkId : std::uint64_t {};
+constexpr bool is_dialed(LinkId link) { return static_cast<std::uint64_t>(link) % 2 == 1; }
 // For a read that only checks the disk.
 inline constexpr LinkId kNoLink{UINT64_MAX};
 

@@ -10,6 +10,14 @@ constexpr SegmentId kMostInRead = 512;
 constexpr std::size_t kLive = 64;
 constexpr Duration kLongestBurst = 100ms;
 constexpr Duration kReadAgain = 1s;
+constexpr std::size_t kMostNotes = 10'000;
+
+// Segments go in the order of their numbers. Of spares the latest writer's go first, so that live input does
+// not wait for a backlog.
+Numbers::interval_type next_of(const Numbers& owed) {
+  if (first(owed) < kFirstSpare) return *owed.begin();
+  return *std::ranges::max_element(owed, {}, [](const auto& each) { return last(each) % kCutsPerWriter; });
+}
 
 }  // namespace
 
@@ -36,7 +44,8 @@ void Lender::handle_read(Instant now, WasRead read) {
 std::optional<Output> Lender::poll(Instant now, const Shelf& shelf, std::optional<Rate> rate) {
   // The first word is what we offer, so that a partner knows that it is behind before it stores anything.
   const bool introduced = next_holdings_ != kLongAgo;
-  if (introduced && told_ != shelf.notes()) return LinkMessage{link_, encode(told_.emplace(shelf.notes()))};
+  if (introduced && told_version_ != shelf.notes_version())
+    return LinkMessage{link_, encode(untold_notes(shelf))};
   if (now >= read_again_at_) {
     dealt_with_ -= std::exchange(unread_, {});
     read_again_at_ = kNever;
@@ -57,10 +66,22 @@ std::optional<Output> Lender::poll(Instant now, const Shelf& shelf, std::optiona
   return LinkMessage{link_, encode(shelf.offered())};
 }
 
+// Those about spares are many, so each is sent once. The others are judged together.
+Notes Lender::untold_notes(const Shelf& shelf) {
+  Notes notes = shelf.notes();
+  std::size_t count = 0;
+  std::erase_if(notes.of_terms, [&](const Note& note) {
+    return note.kind == NoteKind::kSpare &&
+           (told_.contains(note) || ++count > kMostNotes || !told_.insert(note).second);
+  });
+  if (count <= kMostNotes) told_version_ = shelf.notes_version();
+  return notes;
+}
+
 // Refills the queue from memory, or else says what to read.
 std::optional<Read> Lender::fetch(const Shelf& shelf) {
   if (reading_ || !queue_.empty() || contains(dealt_with_, shelf.offered())) return std::nullopt;
-  const auto owed = *(shelf.offered() - dealt_with_).begin();
+  const auto owed = next_of(shelf.offered() - dealt_with_);
   if (const Segment* segment = shelf.in_memory(first(owed))) {
     queue_.push_back(*segment);
     dealt_with_.add(segment->id);

@@ -20,6 +20,7 @@ class Lender {
   [[nodiscard]] Instant heard() const { return heard_; }
 
  private:
+  [[nodiscard]] Notes untold_notes(const Shelf& shelf);
   [[nodiscard]] std::optional<Read> fetch(const Shelf& shelf);
   [[nodiscard]] bool has_backlog(const Shelf& shelf) const;
 
@@ -31,7 +32,8 @@ class Lender {
   bool reading_ = false;
   Numbers unread_;  // The disk has refused them.
   Instant read_again_at_ = kNever;
-  std::optional<Notes> told_;
+  std::uint64_t told_version_ = 0;
+  std::set<Note> told_;
   std::deque<Segment> queue_;
   Instant next_paced_ = kLongAgo;
   std::deque<std::pair<SegmentId, std::size_t>> unconfirmed_;

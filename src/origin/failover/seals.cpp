@@ -20,10 +20,10 @@ Note at_time(NoteKind kind, EventTime time, Term term = 0) {
 
 void Seals::advance(const View& view) {
   if (view.clock) watch_contact(view);
+  if (!copier_.has_unstored(NoteKind::kSeen)) note_lacking(view);
   if (copier_.has_unstored_notes()) return;
   seal_ended(view.own);
   for (const Partner& each : view.partners) seal_ended(each.state);
-  note_lacking(view);
   if (copier_.shelf().stocked()) seal_past_terms(view);
 }
 

@@ -43,10 +43,12 @@ void Shelf::withdraw(const Numbers& numbers) {
 
 void Shelf::add_note(const Note& note) {
   notes_.add(note);
+  ++notes_version_;
   add_pruned({});
 }
 
 void Shelf::add_pruned(const Numbers& numbers) {
+  if (!contains(notes_.pruned, numbers)) ++notes_version_;
   notes_.pruned += numbers;
   for (Numbers* each : {&held_, &taken_}) *each += notes_.pruned;
   offered_ -= notes_.pruned;

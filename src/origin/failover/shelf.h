@@ -42,6 +42,8 @@ class Shelf {
   // The highest segment of that term that has been on this disk, or none.
   [[nodiscard]] Witness last_of(Term term) const;
   [[nodiscard]] const Notes& notes() const { return notes_; }
+  // Rises whenever they change.
+  [[nodiscard]] std::uint64_t notes_version() const { return notes_version_; }
   [[nodiscard]] bool inside_event() const { return notes_.inside_event(stored_.number); }
   // On disk or on their way there.
   [[nodiscard]] const Numbers& taken() const { return taken_; }
@@ -68,6 +70,7 @@ class Shelf {
   Term stored_term_;
   std::map<Term, Witness> last_of_terms_;
   Notes notes_;
+  std::uint64_t notes_version_ = 1;
   Copied copied_;
   std::deque<Segment> published_;
   std::deque<std::pair<Instant, Segment>> unwritten_;

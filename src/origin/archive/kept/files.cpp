@@ -1,6 +1,7 @@
 #include "origin/archive/kept/files.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include <map>
 #include <sstream>
@@ -24,6 +25,7 @@ std::array<Path, 2> marks_of(const Path& file) {
   return {held_beside(file), file.parent_path().parent_path() / file.filename().replace_extension(".owed")};
 }
 
+Path seal_beside(Path file) { return file.replace_extension(".sealed"); }
 Path pruned_beside(Path file) { return file.replace_extension(".pruned"); }
 
 void note_pruned(const Path& file, const Held& held) {
@@ -35,6 +37,7 @@ void remove_with_marks(const Path& file) {
   const auto [held, twin] = marks_of(file);
   const bool twin_is_gone = ::unlink(twin.c_str()) == 0 ? Disk{}.sync_entry(twin) : errno == ENOENT;
   if (twin_is_gone && (::unlink(held.c_str()) == 0 || errno == ENOENT)) ::unlink(file.c_str());
+  ::unlink(seal_beside(file).c_str());
 }
 
 // A backup never learns that a file was removed, but gets that list.
@@ -47,7 +50,30 @@ void drop_needless(std::vector<KeptLoss>& losses, const Path& data) {
   });
 }
 
-std::optional<Held> read_held(const Path& file) { return parse_mark(read_mark(file)); }
+// All is there twice, so that damage shows.
+std::optional<Held> read_mark(const Path& mark) {
+  const Bytes text = read_file(mark, 2 * kHeldBytes).value_or(Bytes{});
+  const ByteView bytes = text;
+  if (bytes.size() != 2 * kHeldBytes || !std::ranges::equal(bytes.first(kHeldBytes), bytes.last(kHeldBytes)))
+    return std::nullopt;
+  Reader in{bytes};
+  Held held;
+  for (Held::Edge* edge : {&held.first, &held.last})
+    *edge = {in.u48(), in.u48(), EventTime{Duration{static_cast<std::int64_t>(in.u64())}}};
+  return held;
+}
+
+void write_mark(const Path& mark, const Held& held) {
+  Bytes bytes(2 * kHeldBytes);
+  Writer out{bytes};
+  for (const Held::Edge& edge : {held.first, held.last, held.first, held.last}) {
+    out.u48(edge.id);
+    out.u48(edge.previous);
+    out.u64(edge.born.time_since_epoch().count());
+  }
+
+  std::ignore = Disk{}.write(Fd{::open(mark.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644)}, 0, bytes);
+}
 
 std::optional<KeptLoss> loss_in(const Path& file, std::optional<Held> held, const Result<Chunk>& chunk) {
   if (!chunk && is_there(file)) return KeptLoss{file, held.value_or(Held{}), chunk.error()};
@@ -115,23 +141,16 @@ SegmentId highest_kept(const Path& data) {
   return std::max(first_in_chunk(*files.rbegin()), read_held(*files.rbegin()).value_or(Held{}).last.id);
 }
 
-// All is there twice, so that damage shows.
-std::optional<Held> parse_mark(ByteView bytes) {
-  if (bytes.size() != 2 * kHeldBytes || !std::ranges::equal(bytes.first(kHeldBytes), bytes.last(kHeldBytes)))
-    return std::nullopt;
-  Reader in{bytes};
-  Held held;
-  for (Held::Edge* edge : {&held.first, &held.last})
-    *edge = {in.u48(), in.u48(), EventTime{Duration{static_cast<std::int64_t>(in.u64())}}};
-  return held;
+std::optional<Held> read_held(const Path& file) {
+  const auto held = read_mark(marks_of(file)[0]);
+  const auto twin = read_mark(marks_of(file)[1]);
+  return !held || (twin && twin->last.id > held->last.id) ? twin : held;
 }
 
-Bytes read_mark(const Path& file) {
-  for (const Path& mark : marks_of(file)) {
-    Bytes bytes = read_file(mark, 2 * kHeldBytes).value_or(Bytes{});
-    if (parse_mark(bytes)) return bytes;
-  }
-  return {};
+std::optional<Held> cuts_in(const Path& file) {
+  if (size_of(file) == 0) return std::nullopt;
+  const auto held = read_mark(held_beside(file));
+  return held ? held : edges_of(file);
 }
 
 std::set<EventTime> births_of_kept(const Path& data) {
@@ -143,15 +162,27 @@ std::set<EventTime> births_of_kept(const Path& data) {
 }
 
 void note_held(const Path& file, const Held& held) {
-  Bytes bytes(2 * kHeldBytes);
-  Writer out{bytes};
-  for (const Held::Edge& edge : {held.first, held.last, held.first, held.last}) {
-    out.u48(edge.id);
-    out.u48(edge.previous);
-    out.u64(edge.born.time_since_epoch().count());
-  }
-  for (const Path& mark : marks_of(file))
-    std::ignore = Disk{}.write(Fd{::open(mark.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644)}, 0, bytes);
+  write_mark(held_beside(file), held);
+  note_owed(file, held);
+}
+
+void note_owed(const Path& file, const Held& held) {
+  const Path twin = marks_of(file)[1];
+  if (read_mark(twin).value_or(Held{}).last.id < held.last.id) write_mark(twin, held);
+}
+
+void seal_kept(const Path& file) {
+  Fd{::open(seal_beside(file).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644)};
+}
+
+bool is_sealed(const Path& file) { return is_there(seal_beside(file)); }
+
+bool write_kept(const Path& file, std::size_t offset, std::span<const Segment> cuts, Disk& disk) {
+  const bool is_new = !is_there(file);
+  if (is_new) ::mkdir(file.parent_path().c_str(), 0755);
+  const Fd fd{::open(file.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644)};
+  return fd && disk.write(fd, offset, encode_commit(cuts, parse_chunk_name(file)->salt, offset)) &&
+         disk.sync(fd) && (!is_new || (disk.sync_entry(file) && disk.sync_entry(file.parent_path())));
 }
 
 void remove_kept(const Path& file) {

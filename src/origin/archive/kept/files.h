@@ -4,6 +4,7 @@
 #include <set>
 
 #include "origin/archive/archive_chunk.h"
+#include "origin/archive/disk.h"
 #include "origin/archive/scope.h"
 
 // Input that a server has read, and has not stored as its own segments, is *kept* in a folder inside the
@@ -16,6 +17,8 @@
 // Beside each file, one with the extension .held says which cuts have been synced to it. That is written
 // after them and removed before them, so whatever it names and the file lacks has been lost. In case it is
 // lost too, as with the whole folder, the archive's own folder has a twin of it with the extension .owed.
+// The twin is ahead while a partner has more of the file. An empty .sealed file says that its writer wrote no
+// more.
 namespace mixcast {
 
 inline Path kept_in(const Path& data) { return data / "input"; }
@@ -50,6 +53,22 @@ struct Held {
 
 // Where the disk refuses it, a later loss only goes unnoticed.
 void note_held(const Path& file, const Held& held);
+void note_owed(const Path& file, const Held& held);
+void seal_kept(const Path& file);
+[[nodiscard]] bool is_sealed(const Path& file);
+
+// They are durable when it returns true. It sets errno.
+[[nodiscard]] bool write_kept(const Path& file, std::size_t offset, std::span<const Segment> cuts,
+                              Disk& disk);
+
+// What a keeper has just written. One without cuts has sealed the file.
+struct KeptCommit {
+  Path file;
+  std::size_t offset = 0;
+  std::vector<Segment> cuts;
+  Held held;
+  bool closes_file = false;
+};
 
 // Once it has been published. Its name is listed, so that a mark which a backup still has tells of no loss.
 void remove_kept(const Path& file);
@@ -67,9 +86,10 @@ std::uint64_t give_up_oldest_kept(const Path& data, std::uint64_t bytes);
 std::uint64_t give_up_kept_before(const Path& data, const ChunkFile& chunk, std::uint64_t bytes);
 
 Path held_beside(Path file);
-// That file's bytes, or its twin's.
-Bytes read_mark(const Path& file);
-[[nodiscard]] std::optional<Held> parse_mark(ByteView bytes);
+// What the file should hold, by the mark or its twin.
+[[nodiscard]] std::optional<Held> read_held(const Path& file);
+// What has been synced to it, by its mark or else its records.
+[[nodiscard]] std::optional<Held> cuts_in(const Path& file);
 // The files that are there, and those that should be.
 Result<std::set<Path>> list_owed(const Path& data);
 

@@ -37,6 +37,29 @@ Keeper::Keeper(Config config, Disk& disk)
       next_cut_(before_first_ + 1) {
   for (const Path& file : list_kept(config_.data).or_else(warn).value_or(std::vector<Path>{}))
     found_.push_back({file, size_of(file)});
+  if (!config_.alone) succeed_last_writer();
+}
+
+// The file `writer` has the salt of this server's last process, which may have crashed before its seal.
+void Keeper::succeed_last_writer() {
+  const Path path = config_.data / "writer";
+  const Salt last{Reader{read_file(path, sizeof(Salt)).value_or(Bytes{})}.u64()};
+  const auto is_its = [&](const File& each) {
+    return parse_chunk_name(each.path).value_or(ChunkName{salt_}).salt == last;
+  };
+  if (const auto file = std::find_if(found_.rbegin(), found_.rend(), is_its); file != found_.rend())
+    seal_kept(file->path);
+  Bytes salt(sizeof(Salt));
+  Writer{salt}.u64(static_cast<std::uint64_t>(salt_));
+  std::ignore = Disk{}.write(Fd{::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644)}, 0, salt);
+}
+
+void Keeper::seal() {
+  if (config_.alone || files_.empty() || is_sealed(files_.back().path)) return;
+  File& last = files_.back();
+  last.is_open = false;
+  seal_kept(last.path);
+  commits_.push_back({.file = last.path, .held = last.held, .closes_file = true});
 }
 
 void Keeper::add_cut(const Cut& cut) {
@@ -133,11 +156,7 @@ Result<> Keeper::append(std::span<const Segment> cuts) {
                             .held{Held::Edge::of(first)},
                             .source = first.source}
                      : *open;
-  if (is_new) ::mkdir(folder.c_str(), 0755);
-  const Fd fd{::open(file.path.c_str(), O_WRONLY | O_CLOEXEC | (is_new ? O_CREAT : 0), 0644)};
-  const Bytes records = encode_commit(cuts, salt_, file.bytes);
-  if (!fd || !disk_.write(fd, file.bytes, records) || !disk_.sync(fd) ||
-      (is_new && !(disk_.sync_entry(file.path) && disk_.sync_entry(folder)))) {
+  if (!write_kept(file.path, file.bytes, cuts, disk_)) {
     auto failed = failure();
     // A sync that has failed may lie the next time, so the next try begins a new file.
     is_new ? void(::unlink(file.path.c_str())) : void(open->is_open = false);
@@ -146,8 +165,11 @@ Result<> Keeper::append(std::span<const Segment> cuts) {
   file.held.last = Held::Edge::of(cuts.back());
   note_held(file.path, file.held);
   file.media_bytes += bytes;
-  file.bytes += records.size();
+  const std::size_t offset = file.bytes;
+  for (const Segment& cut : cuts) file.bytes += record_bytes(cut);
   file.is_open = file.bytes < file_bytes_;
+  if (!config_.alone)
+    commits_.push_back({file.path, offset, {cuts.begin(), cuts.end()}, file.held, !file.is_open});
   if (first.id != written_to_) written_from_ = first.id;
   written_to_ = cuts.back().id + 1;
   (is_new ? files_.emplace_back() : *open) = file;

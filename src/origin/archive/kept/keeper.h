@@ -36,6 +36,10 @@ class Keeper {
   void add_stored(const Segment& segment);
   // Writes what is not stored and was born before `due`. What cannot be written waits for the next sweep.
   Result<> sweep(Instant due);
+  // With partners: says that this process has written all of its input.
+  void seal();
+  // With partners: what it has written since the last call.
+  [[nodiscard]] std::vector<KeptCommit> take_commits() { return std::exchange(commits_, {}); }
 
   // Here the cuts are counted from 1. From this one on they are written and stay, whatever the archive has.
   void hold_from(SegmentId count) { first_held_ = before_first_ + count; }
@@ -58,6 +62,7 @@ class Keeper {
 
   [[nodiscard]] bool is_stored(TakeOffset source, std::size_t bytes) const;
   [[nodiscard]] bool is_needed(const Segment& cut) const;
+  void succeed_last_writer();
   void remove_published();
   // The open file that this cut continues, or null.
   [[nodiscard]] File* file_for(SegmentId cut);
@@ -73,6 +78,7 @@ class Keeper {
   std::map<TakeId, Numbers> stored_;  // Offsets.
   std::deque<File> found_;            // Those of earlier processes and of partners.
   std::deque<File> files_;
+  std::vector<KeptCommit> commits_;
   Path given_up_;                  // The first of ours that has made room.
   std::deque<Segment> unwritten_;  // Their births are by the host's clock.
   std::size_t unwritten_bytes_ = 0;

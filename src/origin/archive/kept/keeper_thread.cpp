@@ -36,6 +36,11 @@ std::optional<std::string> KeeperThread::poll_warning() {
   return std::exchange(warning_, std::nullopt);
 }
 
+std::vector<KeptCommit> KeeperThread::take_commits() {
+  const std::lock_guard lock{mutex_};
+  return std::exchange(commits_, {});
+}
+
 bool KeeperThread::holds(SegmentId count) {
   const std::lock_guard lock{mutex_};
   return written_.first <= count && count < written_.second;
@@ -72,8 +77,9 @@ void KeeperThread::run(const std::stop_token& stop, Keeper::Config config) {
     const bool over = over_;
     const Result<> swept =
         sweep(keeper, std::min<Instant>(last_due_, over ? kNever : host_now() - Keeper::kPatience));
+    if (over && swept) keeper.seal();
     std::unique_lock lock{mutex_};
-
+    for (KeptCommit& commit : keeper.take_commits()) commits_.push_back(std::move(commit));
     all_settled_ = over;
     written_ = keeper.written();
     if (std::exchange(outcome_, swept) && !swept) warning_ = swept.error();
@@ -81,6 +87,7 @@ void KeeperThread::run(const std::stop_token& stop, Keeper::Config config) {
                       [&] { return mail_.bytes > kMuchMail || to_fetch_ || over_ != over; });
   }
   outcome_ = sweep(keeper, last_due_);
+  if (outcome_) keeper.seal();
 }
 
 void KeeperThread::thin(const std::stop_token& stop, const Keeper::Config& config) {

@@ -22,6 +22,7 @@ class KeeperThread {
   void add_cut(const Cut& cut);
   void add_stored(const Segment& segment);
   [[nodiscard]] std::optional<std::string> poll_warning();
+  [[nodiscard]] std::vector<KeptCommit> take_commits();
   // As in Keeper. One fetch at a time.
   void hold_from(SegmentId count) { first_held_ = count; }
   [[nodiscard]] bool holds(SegmentId count);
@@ -57,6 +58,7 @@ class KeeperThread {
   std::mutex mutex_;
   std::condition_variable_any changed_;
   Mail mail_;
+  std::vector<KeptCommit> commits_;
   std::optional<std::string> warning_;
 
   std::pair<SegmentId, SegmentId> written_;

@@ -16,24 +16,34 @@ bool is_redundant(const Path& data, std::span<const ChunkSummary> chunks, const 
     if (chunk.head.born <= to && from <= chunk.last_born)
       numbers = {std::min(numbers.first, chunk.head.id), std::max(numbers.last, chunk.last)};
   }
-  Editor editor;
+  std::vector<Segment> near;
   const auto add = [&](const Segment& segment) {
-    if (from <= segment.born && segment.born <= to) editor.add(segment);
+    if (from <= segment.born && segment.born <= to) near.push_back(segment);
     return Result<>{};
   };
   if (numbers.last == 0 || !read_archive(data, add, numbers)) return false;
+  const auto kept = read_chunk(file, held.last.id);
+  return kept && kept->damage.empty() && !kept->segments.empty() &&
+         kept->segments.back().id >= held.last.id && only_repeats(kept->segments, near);
+}
+
+}  // namespace
+
+bool only_repeats(std::span<const Segment> cuts, std::span<const Segment> segments) {
+  const EventTime from = cuts.front().born - kMostSkew;
+  const EventTime to = cuts.back().born + kMostSkew;
+  Editor editor;
+  for (const Segment& segment : segments) {
+    if (from <= segment.born && segment.born <= to) editor.add(segment);
+  }
   const EditList alone = editor.finish();
   if (alone.clips.empty() || alone.clips.front().born > from + kDatingDoubt ||
       alone.clips.back().born < to - kDatingDoubt || alone.gaps.size() > 1 || !alone.guesses.empty() ||
       !alone.input_gaps.empty())
     return false;
-  const auto kept = read_chunk(file, held.last.id);
-  if (!kept || kept->segments.empty() || kept->segments.back().id < held.last.id) return false;
-  editor.add_kept(kept->segments, false);
+  editor.add_kept(cuts, false);
   return editor.finish().fills.empty();
 }
-
-}  // namespace
 
 // A lone origin keeps only what had to wait, and so did every server before format 4.
 bool may_repeat_segments(const Path& file, const Held& held) {
@@ -48,9 +58,8 @@ bool Thinner::step() {
   const EventTime newest = std::ranges::max_element(*chunks, {}, &ChunkSummary::last_born)->last_born;
   for (const std::vector<Path>& files : by_writer(list_owed(data_).value_or(std::set<Path>{}))) {
     for (std::size_t i = 0; i + 1 < files.size(); ++i) {
-      const auto held = needed_.contains(files[i]) || size_of(files[i]) == 0
-                            ? std::nullopt
-                            : parse_mark(read_mark(files[i]));
+      const auto held =
+          needed_.contains(files[i]) || size_of(files[i]) == 0 ? std::nullopt : read_held(files[i]);
       // Only the next file shows that a partner will not add to this one.
       if (!held || held->last.id + 1 != first_in_chunk(files[i + 1]) || held->last.born + kMostSkew > newest)
         continue;
@@ -65,14 +74,18 @@ bool Thinner::step() {
   return false;
 }
 
-std::optional<EventTime> partners_input_reaches(const Path& data, EventTime from, EventTime to) {
+std::optional<EventTime> partners_input_stops(const Path& data, EventTime from, EventTime to,
+                                              bool has_ended) {
   std::optional<EventTime> reach;
-  for (const Path& file : list_owed(data).value_or(std::set<Path>{})) {
-    const auto held = parse_mark(read_mark(file));
-    if (held && may_repeat_segments(file, *held) && held->first.born <= to && from <= held->last.born)
-      reach = std::max(reach, std::optional{held->last.born});
+  for (const std::vector<Path>& files : by_writer(list_owed(data).value_or(std::set<Path>{}))) {
+    const auto held = read_held(files.back());
+    if (!held || !may_repeat_segments(files.back(), *held) || held->last.born < from ||
+        read_held(files.front()).value_or(*held).first.born > to)
+      continue;
+    if (has_ended && held->last.born < to && !is_sealed(files.back())) return held->last.born;
+    reach = std::max(reach, std::optional{held->last.born});
   }
-  return reach;
+  return reach && *reach + 2s < to ? reach : std::nullopt;
 }
 
 }  // namespace mixcast

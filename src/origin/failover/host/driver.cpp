@@ -48,7 +48,7 @@ Result<std::unique_ptr<Driver>> Driver::open(const Config& config, const EventKe
   std::unique_ptr<Driver> driver{new Driver{std::move(*etcd), key.channel, data, retention}};
   return Links::open(listen, partner_key(key, "copies"), driver->mailbox_).map([&](Links links) {
     driver->links_.emplace(std::move(links));
-    driver->kept_post_.emplace(data, keeper, *driver->links_);
+    driver->spares_.emplace(data, config.partners, keeper, *driver->links_);
     return std::move(driver);
   });
 }
@@ -63,7 +63,7 @@ void Driver::deliver(Instant now, Member& member) {
       inspection_due_ = kNever;
     }
     if (std::holds_alternative<WasWritten>(input)) next_probe_ = now + kProbePeriod;
-    if (!kept_post_->takes(input)) member.handle(now, std::move(input));
+    if (!spares_->copier().takes(now, input)) member.handle(now, std::move(input));
   }
   if (now > inspection_due_) {
     inspection_due_ = kNever;
@@ -82,22 +82,18 @@ void Driver::dispatch(Instant now, Member& member) {
     library_.inspect(probe);
   }
   if (const auto read = scrubber_.poll(now, member.copier().shelf().offered())) library_.carry_out(*read);
-  // Segments catch up first.
-  kept_post_->ask(now, member.state().acts()         ? std::nullopt
-                       : member.copier().lacks_any() ? Rate{}
-                                                     : member.copy_rate(now));
-  const auto ends = [](const State& each) { return each.wants_end || each.role == Role::kEnded; };
-  const auto reads = [](const State& each) { return each.has_input; };
-  kept_post_->note_partners_go_on(now,
-                                  member.find(now, ends) == nullptr && member.find(now, reads) != nullptr);
-  member.note_input_copied(!kept_post_->is_on_one_disk(now));
+  // Only an origin's uplink is busy. Its segments catch up first.
+  std::optional<Rate> rate = member.state().acts() ? member.copy_rate(now) : std::nullopt;
+  if (rate && member.find(now, [](const State& each) { return !each.receipt.level; }) != nullptr)
+    rate->bits_per_second /= 16;
+  spares_->advance(now, member.wants_end(), rate);
+  member.note_input_copied(!spares_->copier().is_on_one_disk(now));
   const auto route = [&]<typename Kind>(Kind& output) {
     if constexpr (std::is_same_v<Kind, EtcdCall>) {
       carry_out(output);
     } else if constexpr (requires { library_.carry_out(output); }) {
       library_.carry_out(std::move(output));
     } else {
-      if constexpr (!std::is_same_v<Kind, LinkMessage>) kept_post_->note(output);
       links_->carry_out(std::move(output));
     }
   };

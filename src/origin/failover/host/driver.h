@@ -1,9 +1,9 @@
 #pragma once
 
 #include "origin/failover/host/etcd.h"
-#include "origin/failover/host/kept_post.h"
 #include "origin/failover/host/library.h"
 #include "origin/failover/host/links.h"
+#include "origin/failover/host/spares.h"
 #include "origin/failover/member.h"
 #include "origin/failover/scrubber.h"
 
@@ -33,7 +33,8 @@ class Driver {
   // Before Member::advance(), and after it. Neither blocks.
   void deliver(Instant now, Member& member);
   void dispatch(Instant now, Member& member);
-  [[nodiscard]] KeptPost& kept_post() { return *kept_post_; }
+  [[nodiscard]] Spares& spares() { return *spares_; }
+  Spares& kept_post() { return *spares_; }
   // What to wait for before deliver().
   [[nodiscard]] pollfd interest() const { return mailbox_.interest(); }
 
@@ -49,7 +50,7 @@ class Driver {
   Worker etcd_worker_;
   Library library_;
   std::optional<Links> links_;
-  std::optional<KeptPost> kept_post_;
+  std::optional<Spares> spares_;
   Scrubber scrubber_;
   Instant next_inspection_ = kLongAgo;
   Instant inspection_due_ = kNever;
