@@ -40,16 +40,16 @@ void EdgeStream::reconnect(Instant now) {
   edge.connection->clock = clock;
 }
 
-void EdgeStream::change_rung(Instant now, Rung rung, std::string_view name) {
+void EdgeStream::change_rung(Instant now, const std::string& options) {
   Edge& edge = *std::ranges::find_if(edges_, &Edge::is_heard);
   Connection& connection = *edge.connection;
-  if (rung == (connection.change ? connection.asked_rung : connection.rung)) return;
-  MIXCAST_TRACE("page.rung_asked", {"rung", rung});
-  connection.asked_rung = rung;
+  if (connection.options.find(options + '&') != std::string::npos) return;
+  MIXCAST_TRACE("page.rung_asked", {"options", options});
+  connection.options = options + '&';
   if (connection.change) client_.close(*connection.change);
   connection.change =
       client_.get(now, edge.address,
-                  fmt::format("/stream/{}?change={}&rung={}", to_hex(channel_.id), connection.name, name));
+                  fmt::format("/stream/{}?change={}&{}", to_hex(channel_.id), connection.name, options));
 }
 
 void EdgeStream::close(Instant now) {
@@ -96,7 +96,8 @@ void EdgeStream::connect(Instant now, Edge& edge) {
   MIXCAST_TRACE("page.stream_requested", {"address", edge.address}, {"query", query});
   edge.connection = {
       .request = client_.get(now, edge.address, fmt::format("/stream/{}?{}", to_hex(channel_.id), query)),
-      .opened = now};
+      .opened = now,
+      .options = query + '&'};
 }
 
 void EdgeStream::hang_up(Edge& edge) {

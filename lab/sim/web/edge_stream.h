@@ -31,7 +31,7 @@ class EdgeStream {
   // Drops what is on its way, and asks the same edge again.
   void reconnect(Instant now);
   // At the next switch point.
-  void change_rung(Instant now, Rung rung, std::string_view name);
+  void change_rung(Instant now, const std::string& options);
   void close(Instant now);
   // Takes what the client has received.
   void read(Instant now);
@@ -51,6 +51,7 @@ class EdgeStream {
   struct Connection {
     Client::Request request = 0;
     Instant opened;
+    std::string options;
     Instant heard = kLongAgo;
     Instant video = kLongAgo;
     bool leaving = false;
@@ -58,7 +59,6 @@ class EdgeStream {
     Duration clock = Duration::min();  // From our clock to the event's.
     Downlink downlink;
     Rung rung = kWholeStream;
-    Rung asked_rung = kWholeStream;
     std::string name;
     std::optional<Client::Request> change;
   };

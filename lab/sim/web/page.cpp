@@ -55,6 +55,7 @@ void Page::handle_datagram(Instant now, const Datagram& datagram) {
 }
 
 void Page::handle_wakeup(Instant now) {
+  if (viewer_) viewer_->set_backing(backing_->backing(now));
   if (tab_ && now >= tab_->next_wakeup()) tab_->handle_wakeup(now);
   if (stopped_) return;
   if (now >= splicer_.next_due()) splicer_.advance(now);
@@ -108,23 +109,22 @@ std::string Page::query(Instant now) const {
 }
 
 std::string Page::position(Instant now) const {
-  const RungChoice::Offer* wanted = choice_.find(choice_.wanted());
-  if (const auto next = splicer_.wanted(now)) {
-    const auto [id, rung] = *next;
-    if (rung == kWholeStream) return fmt::format("from={}", id);
-    if (id == cut_at_ && wanted != nullptr) return fmt::format("switch={}&rung={}", id, wanted->name);
-    if (const auto* same = choice_.find(rung)) return fmt::format("from={}&rung={}", id, same->name);
-  }
-  return fmt::format("max_height={}", wanted != nullptr ? wanted->height : config_.viewer.rung.max_height);
+  const auto next = splicer_.wanted(now);
+  if (!next) return choice_.options();
+  const auto [id, rung] = *next;
+  if (const auto* same = choice_.find(rung); same != nullptr && id != cut_at_)
+    return fmt::format("from={}&rung={}", id, same->name);
+  return fmt::format("{}={}&{}", rung != kWholeStream ? "switch" : "from", id, choice_.options());
 }
 
 void Page::handle_bandwidth(Instant now, Rung rung, Rate bandwidth) {
   MIXCAST_TRACE("page.downlink_full", {"kbps", bandwidth});
-  hurries_ = choice_.note_bandwidth(now, rung, bandwidth) || hurries_;
+  overfills_ = choice_.note_bandwidth(now, rung, bandwidth) || overfills_;
   steer_rung(now);
 }
 
 void Page::handle_video(Instant now, const Body& body, Duration age) {
+  if (backing_) backing_->take(now, body.rung(), body.whole());
   if (body.header().size == 0) return;
   splicer_.set_fixed_delay(stream_.fixed_delay());
   std::deque<ViewerEvent> versions;
@@ -161,11 +161,11 @@ void Page::load(Instant now) {
 void Page::start_viewer(Instant now) {
   ViewerConfig config = config_.viewer;
   config.trackers.insert(config.trackers.begin(), stream_.trackers().begin(), stream_.trackers().end());
-  config.least_delay = kViewersLeastDelay;
   config.most_delay = kViewersMostDelay;
   config.startup = now - clicked_;
   config.held_back = [this](const Address& to) { return tab_->held_back(to); };
   viewer_.emplace(now, crypto_, config, seed_);
+  backing_.emplace(*viewer_);
   tab_.emplace(*viewer_, config.trackers);
 }
 
@@ -192,9 +192,10 @@ void Page::steer(Instant now) {
     download_ = client_.get(now, config_.site, std::string{kCodePath});
   const bool live = now - mesh_played_ <= kLongestSilence;
   if (live) mesh_live_ = now;
-  if (!live || is_cut_off(now)) mesh_down_ = now;
+  if (!live || backing_->is_played(now) || is_cut_off(now)) mesh_down_ = now;
   if (stream_.connected() ? now - mesh_down_ > kProven && splicer_.mesh_suffices(now) : mesh_down_ < now)
     mesh_carries_ = true;
+  if (mesh_carries_) backing_->set_least_delay(kViewersLeastDelay);
   if (mesh_carries_) choice_.cap_at(now, splicer_.rung());
   if (is_cut_off(now) || now - mesh_live_ > patience_) mesh_carries_ = false;
   mesh_carries_ ? stream_.close(now) : stream_.open(now, last_played_ ? 2 : 1);
@@ -205,10 +206,12 @@ void Page::steer_rung(Instant now) {
   if (stream_.rung() == kWholeStream) return;
   choice_.advance(now, stream_.rung());
   const Rung wanted = choice_.wanted();
-  if (wanted == kWholeStream) return;
-  hurries_ = hurries_ && wanted != stream_.rung();
-  if (hurries_) cut_at_ = splicer_.cut();
-  hurries_&& cut_at_ ? stream_.reconnect(now) : stream_.change_rung(now, wanted, choice_.find(wanted)->name);
+  overfills_ = overfills_ && wanted > stream_.rung();
+  if (wanted == kWholeStream || wanted == stream_.rung()) return;
+  if (overfills_) cut_at_ = splicer_.cut();
+  if (!overfills_ || !cut_at_) return stream_.change_rung(now, choice_.options());
+  overfills_ = false;
+  stream_.reconnect(now);
 }
 
 bool Page::is_cut_off(Instant now) const { return !tab_ || now - tab_->heard() > kCutOff; }

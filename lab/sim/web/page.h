@@ -3,6 +3,7 @@
 #include "lab/sim/web/edge_stream.h"
 #include "lab/sim/web/splicer.h"
 #include "lab/sim/webrtc/tab.h"
+#include "viewer/wasm/stream_backing.h"
 
 namespace mixcast::lab::web {
 
@@ -56,6 +57,7 @@ class Page final : public Node, private EdgeStream::Owner {
   Splicer splicer_{spliced_};
   RungChoice choice_{config_.viewer.rung.max_height};
   std::optional<Viewer> viewer_;
+  std::optional<StreamBacking> backing_;
   std::optional<webrtc::Tab> tab_;
 
   Instant clicked_;
@@ -74,7 +76,7 @@ class Page final : public Node, private EdgeStream::Owner {
   Instant mesh_live_ = kLongAgo;
   Instant mesh_down_;
   bool mesh_carries_ = false;
-  bool hurries_ = false;
+  bool overfills_ = false;
   std::optional<SegmentId> cut_at_;
 };
 

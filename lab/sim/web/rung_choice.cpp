@@ -7,7 +7,9 @@ namespace mixcast::lab::web {
 namespace {
 
 constexpr Duration kClockPeriod = 250ms;
-constexpr Duration kQueue = 200ms;
+constexpr Duration kQueueBegins = 80ms;
+constexpr Duration kQueueCounts = 200ms;
+constexpr Duration kOutage = 500ms;
 constexpr Duration kMeasure = 300ms;
 
 constexpr double kMargin = 1.5;
@@ -24,14 +26,15 @@ void Downlink::note_clock(Instant now, Instant sent) {
 }
 
 std::optional<Rate> Downlink::note_bytes(Instant now, std::int64_t bytes) {
-  const bool is_full = clock_sent_ && std::max(queued_, now - *clock_sent_ - kClockPeriod) > kQueue;
-  if (!is_full || !counting_since_) {
+  const Duration queued = clock_sent_ ? std::max(queued_, now - *clock_sent_ - kClockPeriod) : 0ms;
+  const bool is_full = queued > kQueueBegins;
+  if (now - std::exchange(heard_, now) >= kOutage || !is_full || !counting_since_) {
     counting_since_ = is_full ? std::optional{now} : std::nullopt;
     bytes_ = 0;
     return std::nullopt;
   }
   bytes_ += bytes;
-  if (now - *counting_since_ < kMeasure) return std::nullopt;
+  if (now - *counting_since_ < kMeasure || queued < kQueueCounts) return std::nullopt;
   return Rate::of(std::exchange(bytes_, 0), now - *std::exchange(counting_since_, now));
 }
 
@@ -73,6 +76,13 @@ Rung RungChoice::wanted() const {
   return highest([&](Rung rung) {
     return rung >= std::max(base_, cap_) && (max_height_ == 0 || find(rung)->height <= max_height_);
   });
+}
+
+std::string RungChoice::options() const {
+  const Rung rung = wanted();
+  if (rung > kTopRung && find(rung - 1)->height <= find(rung)->height) return "rung=" + find(rung)->name;
+  return "rung=auto&max_height=" +
+         std::to_string(rung > kTopRung && rung == cap_ ? find(rung)->height : max_height_);
 }
 
 const RungChoice::Offer* RungChoice::find(Rung rung) const {

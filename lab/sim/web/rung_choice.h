@@ -19,6 +19,7 @@ class Downlink {
  private:
   std::optional<Instant> clock_sent_;
   Duration queued_{};
+  Instant heard_ = kLongAgo;
   std::optional<Instant> counting_since_;
   std::int64_t bytes_ = 0;
 };
@@ -43,6 +44,8 @@ class RungChoice {
   void advance(Instant now, Rung rung);
 
   [[nodiscard]] Rung wanted() const;
+  // Those of a request for it.
+  [[nodiscard]] std::string options() const;
   // Null for a rung that it does not know.
   [[nodiscard]] const Offer* find(Rung rung) const;
 

@@ -20,7 +20,7 @@ constexpr Duration kSameMoment = 15ms;
 constexpr Duration kLongestSilence = 1100ms;
 constexpr Duration kOtherRungLead = 60ms;
 constexpr Duration kMeshPause = 200ms;
-constexpr Duration kMostLadderDelay = 2700ms;
+constexpr Duration kLadderDelay = 2700ms;
 
 }  // namespace
 
@@ -29,10 +29,6 @@ void Splicer::from_edge(Instant now, Played played) {
   edge_clock_ = played.segment.born.time_since_epoch() - born.time_since_epoch();
   edge_id_ = played.segment.id;
   edge_came_ = now;
-  if (played.segment.keyframe && played.rung != kWholeStream) {
-    const Instant before = std::exchange(switch_point_, born);
-    if (before != kLongAgo && born - before > kMeshPause) switch_interval_ = born - before;
-  }
   add(now, {.played = std::move(played), .born = born, .came = now});
 }
 
@@ -94,7 +90,7 @@ void Splicer::add(Instant now, Queued segment) {
   if (last_ && segment.born - last_->born > kOldest) last_.reset();
   if (last_ && id <= last_->id()) return;
   const bool from_edge = !segment.from_mesh;
-  queue_.try_emplace({id, from_edge}, std::move(segment));
+  queue_.insert({{id, from_edge}, std::move(segment)});
   const auto mesh = queue_.find({id, false});
   const auto edge = queue_.find({id, true});
   if (mesh != queue_.end() && edge != queue_.end() && mesh->second.played.rung == edge->second.played.rung)
@@ -105,8 +101,9 @@ void Splicer::add(Instant now, Queued segment) {
 bool Splicer::mesh_flows(Instant now) const { return now - mesh_came_ < kLongestSilence; }
 
 Duration Splicer::target(Instant now) const {
-  const Duration own =
-      fixed_delay_ > 0ms ? fixed_delay_ : std::min(kStreamDelay + switch_interval_, kMostLadderDelay);
+  const Duration own = fixed_delay_ > 0ms       ? fixed_delay_
+                       : rung() != kWholeStream ? kLadderDelay
+                                                : kStreamDelay;
   const Duration mesh = mesh_delay_ + (mesh_rung_ == rung() ? 0ms : kOtherRungLead);
   return std::min(mesh_flows(now) ? mesh : own, kMostDelay);
 }

@@ -59,8 +59,6 @@ class Splicer {
   std::optional<Duration> edge_clock_;  // From our clock to the event's.
   SegmentId edge_id_ = -1;
   Instant edge_came_ = kLongAgo;
-  Instant switch_point_ = kLongAgo;
-  Duration switch_interval_{};
   Rung mesh_rung_ = kWholeStream;
   Duration mesh_delay_{};
   Instant mesh_came_ = kLongAgo;
