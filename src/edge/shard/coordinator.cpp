@@ -7,6 +7,9 @@ namespace {
 
 // The rest of the uplink is for keyframes, and for viewers who fall back on the edge.
 constexpr double kMostOfUplink = 0.85;
+// HTTP streams may take this much of it however many loans and repairs there are, so that joiners get a
+// picture.
+constexpr double kStreamsShare = 0.35;
 // A shard that has not answered for so long is overloaded.
 constexpr Duration kStale = 1s;
 
@@ -34,12 +37,17 @@ Coordinator::Plan Coordinator::update(Instant now, const Survey& survey) {
   write_report(now, survey, !survey.draining && !lacks_secrets);
   registration_.set_report(report_);
 
-  const double beside_udp = config_.uplink.to_kbps() * kMostOfUplink - udp_.kbps;
+  const double most = config_.uplink.to_kbps() * kMostOfUplink;
+  double uncommitted = most;
+  for (const ShardStatus& shard : survey.shards) uncommitted -= shard.stats.committed.to_kbps();
+  const double beside_udp =
+      std::max(most - udp_.kbps, std::min(config_.uplink.to_kbps() * kStreamsShare, uncommitted));
   const double by_cpu =
       survey.http_busy > Shard::kMostBusy / 4 ? http_.kbps * Shard::kMostBusy / survey.http_busy : beside_udp;
   Plan plan{.conditions = {.event = event,
                            .wall_clock = survey.wall_clock,
-                           .spare = Rate::kbps((beside_udp - http_.kbps) / config_.shards),
+                           .streams = Rate::kbps(http_.kbps / config_.shards),
+                           .stream_viewers = 1.0 * survey.http_viewers / config_.shards,
                            .elsewhere = registration_.neighboring_shards(),
                            .edge_list = registration_.edge_list()},
             .stream_bandwidth = Rate::kbps(std::min(beside_udp, by_cpu))};

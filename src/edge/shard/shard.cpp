@@ -26,6 +26,7 @@ void Shard::update(Instant now, const ShardConditions& conditions) {
   tracker_.set_wall_clock(now, conditions.wall_clock);
   if (conditions.event) {
     relay_.set_event(*conditions.event);
+    relay_.update_lending(conditions.streams, conditions.stream_viewers);
     tracker_.follow(now, *conditions.event);
     steer(now, conditions.event->level);
   }
@@ -37,11 +38,17 @@ void Shard::update(Instant now, const ShardConditions& conditions) {
 void Shard::steer(Instant now, const Level& origins) {
   std::vector<Steering::Rendition> rungs;
   for (const Level::Terms& terms : origins.rungs)
-    rungs.push_back({terms.rate, relay_.capacity() * origins.share_of(kTopRung + rungs.size()), terms.live});
+    rungs.push_back(
+        {terms.rate, relay_.lending().credit() * origins.share_of(kTopRung + rungs.size()), terms.live});
   Level level;
-  if (!rungs.empty()) level = steering_.update(now, rungs, tracker_.audience().ladder);
+  // Loans hide a shortage from the viewers, so they cannot report it.
+  LadderCensus census = tracker_.audience().ladder;
+  for (std::size_t i = 0; i < census.rungs.size() && relay_.lending().overdrawn(); ++i)
+    census.rungs[i].lacking += relay_.load(kTopRung + i).debtors;
+  if (!rungs.empty()) level = steering_.update(now, rungs, census);
   level.ladder = origins.ladder;
-  base_ = rungs.empty() ? kWholeStream : level.base();
+  base_ = rungs.empty() ? kWholeStream : std::max(level.base(), relay_.lending().lent_rung());
+  tracker_.set_lent_rung(relay_.lending().lent_rung());
   tracker_.set_level(std::move(level), rungs.empty() && relay_.has_one_quality());
 }
 
@@ -84,6 +91,7 @@ ShardStats Shard::stats() const {
           .room = tracker_.room(),
           .lanes = relay_.booked_lanes(),
           .bytes_sent = relay_.bytes_sent(),
+          .committed = relay_.lending().committed(),
           .base = base_};
 }
 
@@ -94,13 +102,9 @@ int Shard::room(Instant now, const ShardConditions& conditions) {
   while (now - joins_.front().first > kSettling) joins_.pop_front();
   const auto settling = static_cast<double>(stats.tracker.joins - joins_.front().second);
 
-  const double each = relay_.viewer_rate(base_).to_kbps();
-  const double served = relay_.booked_rate().to_kbps() / each;
-  const double cost = (conditions.busy + kUsualCost * kFewViewers) / (served + kFewViewers);
+  const double cost = (conditions.busy + kUsualCost * kFewViewers) / (stats.audience.viewers + kFewViewers);
   const double by_cpu = (kMostBusy - conditions.busy) / cost;
-  const double bookable = relay_.capacity().to_kbps() * tuning::kBookable / each;
-  const double by_line = std::min(conditions.spare.to_kbps() / each, bookable - served);
-  return std::clamp(static_cast<int>(std::min(by_cpu, by_line) - settling), 0,
+  return std::clamp(static_cast<int>(std::min(by_cpu, relay_.lending().room()) - settling), 0,
                     std::max(max_viewers_ - stats.audience.viewers, 0));
 }
 

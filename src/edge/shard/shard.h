@@ -20,7 +20,8 @@ struct ShardConditions {
   std::optional<EventState> event;
   EventTime wall_clock;
   double busy = 0;                 // The share of the time in which the shard's thread has not slept.
-  Rate spare;                      // Its part of what the edge's uplink has left.
+  Rate streams;                    // Its part of what the web server sends,
+  double stream_viewers = 0;       // and of those who stay on the HTTP stream.
   std::vector<Address> elsewhere;  // Shards of other edges that have room.
   tracking::EdgeList edge_list;
 };
@@ -31,6 +32,7 @@ struct ShardStats {
   int room = 0;   // For joiners.
   int lanes = 0;  // That it pushes itself.
   std::uint64_t bytes_sent = 0;
+  Rate committed;            // The rest of what it sends gives way to HTTP streams.
   Rung base = kWholeStream;  // Where its joiners begin.
 };
 

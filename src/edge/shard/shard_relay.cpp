@@ -1,6 +1,6 @@
 #include "edge/shard/shard_relay.h"
 
-#include <numeric>
+#include <cmath>
 
 namespace mixcast {
 namespace {
@@ -8,6 +8,10 @@ namespace {
 // Two, so that no lane hangs on one viewer.
 constexpr int kRootsPerLane = 2;
 constexpr int kSpareLinks = 128;
+// DTLS, SCTP and its acknowledgements, statuses and repairs.
+constexpr double kChannelOverhead = 1.12;
+// By then a joiner has found its suppliers, if the mesh has room.
+constexpr Duration kLoanTerm = 8s;
 // Until the stream has been measured.
 constexpr Rate kUsualStream = Rate::kbps(2500);
 
@@ -15,17 +19,16 @@ constexpr Rate kUsualStream = Rate::kbps(2500);
 
 EdgePolicy::EdgePolicy() : Policy({.auctions = wire::kLanes}) {}
 
-Rooms EdgePolicy::rooms(Instant /*now*/, int /*auction*/, const Capacity& capacity) const {
+Rooms EdgePolicy::rooms(Instant /*now*/, int /*auction*/, const Capacity& /*capacity*/) const {
   if (retired_) return {};
-  const double alone = capacity.lanes_when_calm * tuning::kUrgentBookable / wire::kLanes;
   // No rung is left without a root.
-  const auto urgent = static_cast<int>(std::max(alone * (1 - taken_), std::min(alone, 1.0)));
+  const int urgent = std::max(room_, 1);
   return {{std::min(kRootsPerLane, urgent), INT_MAX}, {urgent, INT_MAX}};
 }
 
-Handicap EdgePolicy::handicap(const Neighbor& /*bidder*/, const Credit& /*credit*/, wire::Lane /*lane*/,
+Handicap EdgePolicy::handicap(const Neighbor& bidder, const Credit& /*credit*/, wire::Lane /*lane*/,
                               const Feed& /*feed*/) const {
-  return {};
+  return {.leaf = bidder.offer.captive ? -kCaptiveBonus : 0, .relay = -kRelayPrecedence};
 }
 
 Policy::Ruling EdgePolicy::rule_on(Instant /*now*/, const Neighbor& /*bidder*/,
@@ -38,11 +41,25 @@ ShardRelay::Source::Source(const ShardRelay& relay, Rung rung)
       exchange(relay.channel_.crypto, neighbors, store, policy,
                {.known_uplink = relay.uplink_, .egress = relay.egress_, .is_edge = true}, relay.seed_) {}
 
-double ShardRelay::Source::booked_share() const {
-  int fullest = 0;
-  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane)
-    fullest = std::max(fullest, exchange.supplier().receivers(lane));
-  return fullest * wire::kLanes / std::max(exchange.supplier().lanes() * tuning::kUrgentBookable, 1.0);
+Lending::Load ShardRelay::Source::load(Instant now) const {
+  const Rate stream = store.stream_rate() > Rate{} ? store.stream_rate() : kUsualStream;
+  Lending::Load load{.stream = lane_rate(stream, store.interval()) * (wire::kLanes * kChannelOverhead)};
+  std::vector<std::uint16_t> debtors;
+  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
+    for (const Auction::Place& place : exchange.supplier().auction(lane).places()) {
+      const Neighbor* holder = neighbors.find(place.neighbor);
+      if (holder == nullptr || place.ends() || !place.stays_in(lane)) continue;
+      const bool is_root = place.standing == wire::Standing::kGranted;
+      (holder->offer.captive ? load.captives : is_root ? load.roots : load.loans) += 1.0 / wire::kLanes;
+      if (!holder->offer.captive && !is_root && now - place.since > kLoanTerm)
+        debtors.push_back(place.neighbor.link);
+    }
+  }
+  std::ranges::sort(debtors);
+  load.debtors = static_cast<int>(debtors.size() - std::ranges::unique(debtors).size());
+  for (const Neighbor* each : neighbors.all())
+    load.waiting_captives += each->offer.captive && !each->offer.plays && each->served_lanes == 0;
+  return load;
 }
 
 ShardRelay::ShardRelay(Instant now, const Channel& channel, Rate uplink, int max_viewers, const Seed& seed)
@@ -55,6 +72,7 @@ ShardRelay::ShardRelay(Instant now, const Channel& channel, Rate uplink, int max
           INT_MAX, channel.crypto.derive(seed, "links"))),
       egress_(std::make_shared<Egress>(uplink, std::nullopt)),
       next_tick_(now) {
+  loads_.fill({.stream = kUsualStream});
   add_rungs_up_to(kWholeStream);
 }
 
@@ -67,6 +85,11 @@ void ShardRelay::set_event(const EventState& event) {
   }
   event_ = event;
   add_rungs_up_to(event.level.ladder.size());
+}
+
+void ShardRelay::update_lending(Rate streams, double stream_viewers) {
+  streams_ = streams;
+  lending_.update(event_ ? event_->level : Level{}, {capacity(), streams, stream_viewers}, loads_);
 }
 
 void ShardRelay::add_rungs_up_to(Rung last) {
@@ -84,6 +107,9 @@ void ShardRelay::add(Instant now, const Body& body, const std::optional<Signatur
   held->set_body(body);
   if (seal) held->set_seals(seal_rows(channel, *seal, body));
   source.store.note_verified(now, *held);
+  // The web server sends it at once, past the pacer. Its keyframes fill the line just when ours do.
+  if (body.rung() == lending_.lent_rung() && body.stream_rate() > Rate{})
+    egress_->uplink.yield(now, streams_.bytes_in(body.stream_rate().time_for(body.header().size)));
   source.exchange.release(now, *held);
 }
 
@@ -106,12 +132,11 @@ void ShardRelay::handle_datagram(Instant now, const Datagram& datagram) {
 void ShardRelay::handle_wakeup(Instant now) {
   if (now < next_tick_) return;
   next_tick_ = now + tuning::kTick;
-  std::array<double, kMaxRungs + 1> shares{};
-  std::ranges::transform(rungs_, shares.begin(), &Source::booked_share);
-  const double booked = std::accumulate(shares.begin(), shares.end(), 0.0);
+  for (const Source& source : rungs_) loads_[source.neighbors.rung()] = source.load(now);
   const Rung top = has_one_quality_ || rungs_.size() == 1 ? kWholeStream : kTopRung;
   for (Source& source : rungs_) {
-    source.policy.set_taken(booked - shares[source.neighbors.rung()]);
+    source.policy.set_room(
+        static_cast<int>(std::lround(lending_.allowance(source.neighbors.rung(), loads_))));
     source.exchange.set_measures(source.neighbors.rung() == top);
     tick(now, source);
   }
@@ -155,19 +180,6 @@ int ShardRelay::booked_lanes() const {
   int lanes = 0;
   for (const Source& source : rungs_) lanes += source.exchange.supplier().booked();
   return lanes;
-}
-
-Rate ShardRelay::booked_rate() const {
-  double kbps = 0;
-  for (const Source& source : rungs_)
-    kbps += viewer_rate(source.neighbors.rung()).to_kbps() * source.exchange.supplier().booked();
-  return Rate::kbps(kbps / wire::kLanes);
-}
-
-Rate ShardRelay::viewer_rate(Rung rung) const {
-  const Store& store = rungs_[rung].store;
-  return lane_rate(store.stream_rate() > Rate{} ? store.stream_rate() : kUsualStream, store.interval()) *
-         wire::kLanes;
 }
 
 }  // namespace mixcast

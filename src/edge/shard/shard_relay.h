@@ -2,20 +2,21 @@
 
 #include <deque>
 
+#include "edge/shard/lending.h"
 #include "protocol/mesh/supply/exchange.h"
 #include "protocol/tracking/event_state.h"
 
 namespace mixcast {
 
 // An edge lends, and the mesh carries. So it has normal places only for a few roots, and takes every urgent
-// order that its uplink holds. Those count as crowded, and their viewers move as soon as a neighbor has room.
+// order that Lending allows. Those count as crowded, and their viewers move as soon as a neighbor has room.
 class EdgePolicy final : public Policy {
  public:
   EdgePolicy();
 
   void retire() { retired_ = true; }
-  // The share of the uplink that the shard's other rungs have booked.
-  void set_taken(double share) { taken_ = share; }
+  // The receivers that each lane may have.
+  void set_room(int places) { room_ = places; }
 
   [[nodiscard]] Rooms rooms(Instant now, int auction, const Capacity& capacity) const override;
   [[nodiscard]] Handicap handicap(const Neighbor& bidder, const Credit& credit, wire::Lane lane,
@@ -25,7 +26,7 @@ class EdgePolicy final : public Policy {
   [[nodiscard]] bool offers_places() const override { return !retired_; }
 
  private:
-  double taken_ = 0;
+  int room_ = 0;
   bool retired_ = false;
 };
 
@@ -36,6 +37,8 @@ class ShardRelay {
   ShardRelay(Instant now, const Channel& channel, Rate uplink, int max_viewers, const Seed& seed);
 
   void set_event(const EventState& event);
+  // With what the HTTP stream takes of the uplink, and for how many who stay there.
+  void update_lending(Rate streams, double stream_viewers);
   void add(Instant now, const Body& body, const std::optional<Signature>& seal);
   // Its receivers are told to go, and are served for a moment longer.
   void retire();
@@ -59,15 +62,13 @@ class ShardRelay {
   [[nodiscard]] bool has_one_quality() const { return has_one_quality_; }
   // What it pushes, in all rungs.
   [[nodiscard]] int booked_lanes() const;
-  [[nodiscard]] Rate booked_rate() const;
-  // What one viewer takes who has all lanes from here.
-  [[nodiscard]] Rate viewer_rate(Rung rung) const;
+  [[nodiscard]] const Lending& lending() const { return lending_; }
+  [[nodiscard]] const Lending::Load& load(Rung rung) const { return loads_[rung]; }
 
  private:
   struct Source {
     Source(const ShardRelay& relay, Rung rung);
-    // Of the uplink, if each lane had as many receivers as the fullest.
-    [[nodiscard]] double booked_share() const;
+    [[nodiscard]] Lending::Load load(Instant now) const;
 
     Neighborhood neighbors;
     Store store;
@@ -84,6 +85,9 @@ class ShardRelay {
   std::shared_ptr<LinkTable> table_;
   std::shared_ptr<Egress> egress_;
   std::deque<Source> rungs_;  // From kWholeStream on.
+  Rate streams_;
+  Lending lending_;
+  Lending::Loads loads_;
   std::size_t turn_ = 0;
   std::optional<EventState> event_;
   ticket::SignedPass pass_{};

@@ -61,6 +61,7 @@ Member& Roster::hear(Instant now, const Address& from, const Request& request, D
   if (!from.browser) entry.contact.address.port = request.mapped_port.value_or(from.port);
   entry.token = request.token;
   entry.reach = reach_of(from, request);
+  entry.captive = request.reach == Reach::kSymmetric;
   entry.presence = request.presence;
   if (!sibling) entry.presence.net_rate = book_net(*entry.site, request.presence.net_rate);
   count_in(entry, +1);

@@ -20,6 +20,7 @@ struct Member {
   std::optional<Address> sibling;  // The tracker that has this browser's channel, unless we do.
   std::uint32_t token = 0;
   Reach reach = Reach::kGuarded;
+  bool captive = false;  // It can reach only open hosts.
   Presence presence;
   Instant overdue;  // It is not offered after this, and forgotten at `expires`.
   Instant expires;

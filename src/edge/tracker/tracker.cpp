@@ -340,6 +340,7 @@ void Tracker::serve_member(Instant now, const Address& from, const Request& requ
   // It is sent to open hosts, which costs us no calls.
   if (is_secluded(from, request) && !request.presence.receiving)
     reply.wait = std::min<Duration>(reply.wait, 3s);
+  reply.backup = backup_for(member);
   count_report(request.presence);
   if (config_.shard_relay) show_edge_list(now, member);
   if (from.browser) {
@@ -363,7 +364,8 @@ void Tracker::serve_member(Instant now, const Address& from, const Request& requ
 void Tracker::describe_event(Instant now, const Address& from, const Request& request, Reply& reply) const {
   reply.seen_as = from;
   // Viewers keep the ladder of an earlier run until the new one has shown that it has none.
-  if (!level_.rungs.empty() || (one_quality_ && request.sought != kWholeStream)) reply.level = level_;
+  if (!level_.rungs.empty() || (one_quality_ && request.sought != kWholeStream))
+    reply.level = level_for(request);
   reply.rung = rung_for(request);
   if (reply.edition > request.edition) reply.beacon = origin_.beacon();
   if (!origin_.run()) return;

@@ -94,6 +94,8 @@ class Tracker final : public Node {
   void set_edge_list(const tracking::EdgeList& list) { edge_list_ = list; }
   // For so many more joiners. Others are referred `elsewhere`, or else back to the link's trackers.
   void set_room(int joiners, std::vector<Address> elsewhere);
+  // The highest for a captive viewer.
+  void set_lent_rung(Rung rung) { lent_rung_ = rung; }
   void refer_all(Instant now);
   [[nodiscard]] tracking::Verdicts hear_shard_relay(Instant now, const tracking::Statement& statement);
 
@@ -161,6 +163,8 @@ class Tracker final : public Node {
   [[nodiscard]] bool is_inside(const Address& address) const;
   void show_origin_from_inside(Reply& reply) const;
   [[nodiscard]] bool offers_origin(Rung rung) const;
+  [[nodiscard]] std::optional<Address> backup_for(const tracking::Member& member) const;
+  [[nodiscard]] Level level_for(const Request& request) const;
   [[nodiscard]] Rung rung_for(const Request& request) const;
   [[nodiscard]] tracking::Ledger& ledger_of(Rung rung);
   void introduce(Instant now, const Address& to, std::uint32_t token, const Contact& caller);
@@ -178,6 +182,7 @@ class Tracker final : public Node {
   tracking::Ledger ledger_;
   std::map<Rung, tracking::Ledger> rung_ledgers_;
   Level level_;
+  Rung lent_rung_ = kWholeStream;
   bool one_quality_ = false;  // The origin has published without a ladder.
   tracking::Outbox outbox_;
   tracking::Load load_;

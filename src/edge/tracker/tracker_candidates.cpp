@@ -100,8 +100,25 @@ std::vector<Member*> Tracker::draw_reachable(Instant now, const Address& from, c
   return drawn;
 }
 
+// By rendezvous hashing, so it seldom changes. All of a mesh get the same, so that it stays whole. Captive
+// viewers load the edge itself, and are spread.
+std::optional<Address> Tracker::backup_for(const Member& member) const {
+  if (!config_.shard_relay || elsewhere_.empty()) return std::nullopt;
+  const PeerId chooser = member.captive ? member.contact.id : *config_.shard_relay;
+  const AddressHash hash{static_cast<std::uint64_t>(chooser)};
+  return std::ranges::max(elsewhere_, {}, [&](const Address& shard) { return Random{hash(shard)}.next(); });
+}
+
+Level Tracker::level_for(const Request& request) const {
+  Level level = level_;
+  for (std::size_t i = 0; i < level.rungs.size() && request.reach == Reach::kSymmetric; ++i) {
+    if (kTopRung + i < lent_rung_) level.rungs[i].price = Level::kUnaffordable;
+  }
+  return level;
+}
+
 Rung Tracker::rung_for(const Request& request) const {
-  return request.sought != kWholeStream || level_.rungs.empty() ? request.sought : level_.base();
+  return request.sought != kWholeStream || level_.rungs.empty() ? request.sought : level_for(request).base();
 }
 
 bool Tracker::offers_origin(Rung rung) const {

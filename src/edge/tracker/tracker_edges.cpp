@@ -31,7 +31,7 @@ void Tracker::set_room(int joiners, std::vector<Address> elsewhere) {
 void Tracker::refer_all(Instant now) {
   draining_ = true;
   roster_.for_each([&](const Member& member) {
-    send(now, member.address, Referral{member.token, draw_elsewhere()});
+    send(now, member.address, Referral{member.token, backup_for(member)});
   });
 }
 
@@ -82,7 +82,9 @@ bool Tracker::refer(Instant now, const Address& from, const Request& request, Re
   const bool is_member = roster_.find(from) != nullptr;
   Referral referral{request.token};
   if (config_.shard_relay) {
-    if ((is_member || room_ > 0) && !draining_) return false;
+    // One that comes with the stream has lost its edge, and its mesh has to stay together.
+    const bool is_orphan = request.presence.receiving && has_room_for(from);
+    if ((is_member || room_ > 0 || is_orphan) && !draining_) return false;
     referral.shard = draw_elsewhere();
   } else {
     if (request.presence.relay || (is_member && !(reply.proven && moves_.take(now, 1, kMovesPerSecond))))

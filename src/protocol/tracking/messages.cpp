@@ -149,10 +149,11 @@ void layout(Io& io, Field<Io, Reply>& reply) {
   }
   if (reply.flaw) io.choice(*reply.flaw, ticket::Flaw::kInUse);
   bool in_ladder = reply.rung != kWholeStream;
-  io.last_flags(reply.net_closed, reply.shard_relay, reply.level, in_ladder);
+  io.last_flags(reply.net_closed, reply.shard_relay, reply.level, in_ladder, reply.backup);
   if (reply.level) layout(io, *reply.level);
   if (in_ladder) io.choice(reply.rung, kMaxRungs);
   if (reply.shard_relay) io.u64(*reply.shard_relay);
+  if (reply.backup) io.address(*reply.backup);
 }
 
 template <typename Io>

@@ -98,7 +98,8 @@ struct Reply {
   std::optional<ticket::Flaw> flaw;         // With Refusal::kTicket.
   std::optional<PeerId> shard_relay;        // From a shard of an edge: the relay behind the same port.
   std::optional<Level> level;
-  Rung rung = kWholeStream;  // Of the batch.
+  Rung rung = kWholeStream;       // Of the batch.
+  std::optional<Address> backup;  // From a shard to a member: one of another edge, in case this one dies.
 };
 
 // Tracker to viewer or origin: `caller` is about to dial you.

@@ -24,6 +24,8 @@ constexpr Duration kTrial = 1200ms;
 // A captive joiner has nobody else to turn to until its tracker lets it ask again.
 constexpr Duration kCaptiveTrial = 6s;
 constexpr Duration kEdgeSilence = tuning::kIdleStatusPeriod + 200ms;
+constexpr Duration kShortLoan = 1s;
+constexpr Duration kBackupMemory = 15s;
 constexpr Duration kDoubtful = 300ms;
 // Those who count on a standby are idle links to it.
 constexpr int kStandbyNeighbors = kViewerSeats + 9;
@@ -50,7 +52,7 @@ void Scout::handle_candidates(Instant now, const Candidates& candidates) {
   // In a tiny audience it has few neighbors, and yet has reached all.
   const auto reached = [&](const Contact& contact) { return neighbors_.find(contact.id) != nullptr; };
   fruitless_batches_ = std::ranges::all_of(candidates.contacts, reached) ? 0 : fruitless_batches_ + 1;
-  dial_edge(now);
+  dial_edge(now, trackers_.edge());
   int wanted = std::max(kEnoughNeighbors - neighbors_.size(), lanes_.any_urgent(now) ? 4 : 0);
   for (const Contact& contact : candidates.contacts) {
     if (!reached(contact) && !neighbors_.is_edge(contact.id) && wanted-- > 0) neighbors_.dial(now, contact);
@@ -60,15 +62,25 @@ void Scout::handle_candidates(Instant now, const Candidates& candidates) {
 }
 
 // The channel to the shard's tracker leads to its relay too.
-void Scout::dial_edge(Instant now) {
-  const auto edge = trackers_.edge();
+void Scout::dial_edge(Instant now, const std::optional<Contact>& edge) {
   if (!edge || neighbors_.find(edge->id) != nullptr) return;
   neighbors_.dial(now, *edge);
   if (exchange_.in_browser()) neighbors_.skip_knock(now, edge->address);
 }
 
-const Neighbor* Scout::edge() const {
-  return trackers_.edge() ? neighbors_.find(trackers_.edge()->id) : nullptr;
+// Whoever hangs on the edge keeps an idle link to another. If the first dies, an order restores the lane for
+// all below, where a new channel would take six round trips.
+void Scout::keep_backup_edge(Instant now) {
+  const auto backup = trackers_.backup_edge();
+  neighbors_.set_backup_edge(backup ? std::optional{backup->id} : std::nullopt);
+  if (edge() == nullptr || !edge()->supplies() || edge_free_ == kNever) edge_free_ = now;
+  if (now - edge_free_ < kShortLoan) return;
+  needed_backup_ = now;
+  if ((backup && neighbors_.find(backup->id) != nullptr) || now - dialed_backup_ < tuning::kStatusPeriod)
+    return;
+  dialed_backup_ = now;
+  trackers_.want_backup_edge(now);
+  dial_edge(now, backup);
 }
 
 void Scout::handle_lead(Instant now, const Neighbor& from, const wire::Lead& lead) {
@@ -79,7 +91,8 @@ void Scout::handle_lead(Instant now, const Neighbor& from, const wire::Lead& lea
     referred_ = now;
     ++dials_left_;
   }
-  if (dials_left_ == 0 || neighbors_.find(lead.contact.id) != nullptr) return;
+  if (dials_left_ == 0 || neighbors_.is_edge(lead.contact.id) || neighbors_.find(lead.contact.id) != nullptr)
+    return;
   if (std::ranges::count(tried_, lead.contact.id) > 0 && !lanes_.urgent(now, lead.lane)) return;
   // Distances on the internet come in clusters, so the longer leg is a fair guess at the direct way.
   const Duration age = lead.age + std::max(lead.round_trip, from.path.round_trip()) / 2;
@@ -97,6 +110,7 @@ void Scout::tick(Instant now, const Situation& situation) {
   for (const Contact& contact : neighbors_.take_lost()) remember(old_friends_, contact);
   if (neighbors_.size() >= kHandful) fruitless_batches_ = 0;
   call_for_help(now);
+  keep_backup_edge(now);
 
   const Duration period = search_period(now, situation) * (exchange_.in_browser() ? kBrowserPatience : 1);
   if (now - searched_ >= period + rest() && neighbors_.size() > 0) search(now);
@@ -181,7 +195,7 @@ void Scout::call_for_help(Instant now) {
   const bool adrift = stranded || (deprived && !store_.flowing(now));
   if (now - redialed_ < 200ms || !(adrift || near_origin)) return;
   redialed_ = now;
-  if (const auto origin = trackers_.origin(); origin && near_origin) {
+  if (const auto origin = trackers_.origin(); origin && near_origin && (!trackers_.edge() || misses_edge)) {
     neighbors_.dial(now, *origin);
     trackers_.miss_origin(now);
   }
@@ -191,7 +205,8 @@ void Scout::call_for_help(Instant now) {
 }
 
 bool Scout::is_idle(Instant now, const Neighbor& neighbor) const {
-  if (neighbors_.is_edge(neighbor.peer)) return false;
+  if (&neighbor == edge()) return false;
+  if (neighbors_.is_backup_edge(neighbor.peer) && now - needed_backup_ < kBackupMemory) return false;
   const Duration trial = neighbor.offer.captive && !neighbor.offer.plays ? kCaptiveTrial : kTrial;
   return !neighbors_.seats().held_by(now, neighbor.id) && now - neighbor.opened >= trial &&
          !lanes_.falls_back_on(now, neighbor.peer);

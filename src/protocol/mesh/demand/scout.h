@@ -23,8 +23,9 @@ class Scout {
   [[nodiscard]] Duration rest() const;
   [[nodiscard]] Duration search_period(Instant now, const Situation& situation) const;
   [[nodiscard]] wire::Lane neediest_lane(Instant now);
-  void dial_edge(Instant now);
-  [[nodiscard]] const Neighbor* edge() const;
+  void dial_edge(Instant now, const std::optional<Contact>& edge);
+  void keep_backup_edge(Instant now);
+  [[nodiscard]] const Neighbor* edge() const { return neighbors_.edge(); }
   void search(Instant now);
   void call_for_help(Instant now);
   [[nodiscard]] bool is_idle(Instant now, const Neighbor& neighbor) const;
@@ -43,6 +44,9 @@ class Scout {
   Instant content_ = kLongAgo;  // When all lanes last had a supplier worth keeping.
   Instant redialed_ = kLongAgo;
   Instant stood_by_ = kLongAgo;
+  Instant edge_free_ = kNever;  // When it last took no lane from its edge.
+  Instant needed_backup_ = kLongAgo;
+  Instant dialed_backup_ = kLongAgo;
   int searches_ = 0;
   int fruitless_batches_ = 0;           // Of candidates, since there were last a handful of neighbors.
   int dials_left_ = 0;                  // In this search.

@@ -27,6 +27,7 @@ class LinkTable {
   std::uint32_t epoch = 0;
   std::optional<PeerId> origin;
   std::optional<PeerId> edge;
+  std::optional<PeerId> backup_edge;
   std::uint64_t malformed = 0;
 
   ReceiveClock clock;

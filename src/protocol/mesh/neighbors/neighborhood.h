@@ -64,8 +64,11 @@ class Neighborhood {
     return neighbor.path.liveness().suspect(table_->clock.now() - grace, cadence);
   }
   [[nodiscard]] bool takes_orders(Instant now, const Neighbor& neighbor) const {
-    return !suspects(neighbor, neighbor.supplies() ? Cadence::kKeepalive : Cadence::kStatus) &&
-           !neighbor.path.backing_off(now);
+    const auto alive = [&](const Neighbor& each) {
+      return !suspects(each, each.supplies() ? Cadence::kKeepalive : Cadence::kStatus);
+    };
+    const bool stands_by = is_backup_edge(neighbor.peer) && edge() != nullptr && alive(*edge());
+    return alive(neighbor) && !neighbor.path.backing_off(now) && !stands_by;
   }
   void back_off(const Neighbor& neighbor, Instant until) { own(neighbor).path.back_off(until); }
   void penalize(const Neighbor& neighbor, Duration penalty) { own(neighbor).path.penalize(penalty); }
@@ -92,7 +95,13 @@ class Neighborhood {
   // The origin may be slow or silent, but there is no other to turn to.
   void never_avoid(PeerId origin) { table_->origin = origin; }
   // Whether it is the relay of our shard, by the word of that shard's tracker.
-  [[nodiscard]] bool is_edge(PeerId peer) const { return peer == table_->edge; }
+  [[nodiscard]] bool is_edge(PeerId peer) const { return peer == table_->edge || is_backup_edge(peer); }
+  // To a viewer at an edge, the origin is one too.
+  [[nodiscard]] bool is_backup_edge(PeerId peer) const {
+    return peer == table_->backup_edge || (table_->edge && peer == table_->origin);
+  }
+  [[nodiscard]] const Neighbor* edge() const { return table_->edge ? find(*table_->edge) : nullptr; }
+  void set_backup_edge(std::optional<PeerId> peer) { table_->backup_edge = peer; }
   // Neighbors that fell silent. If the fault was ours, they are the quickest way back.
   [[nodiscard]] std::vector<Contact> take_lost() { return std::exchange(lost_, {}); }
 

@@ -192,7 +192,11 @@ void Exchange::handle(Instant now, Instant arrived, const Neighbor& from, const 
 void Exchange::handle_status(Instant now, Instant arrived, const Neighbor& from, const wire::Status& status) {
   if (!from.status_heard) audit_.assess(now, from, neighbors_.contact(from).address);
   if (from.holdings.newest != 0 && status.holdings.newest > from.holdings.newest) advanced_ = now;
-  neighbors_.note_status_heard(arrived, from, status, audit_.believed(now, from, status.offer));
+  wire::Offer offer = audit_.believed(now, from, status.offer);
+  // An edge sees the same port as its tracker, so it has no proof. The claim buys only what the HTTP stream
+  // gives.
+  if (config_.is_edge) offer.captive = status.offer.captive;
+  neighbors_.note_status_heard(arrived, from, status, offer);
   if (status.echo) {
     const Instant sent = arrived - wire::between(status.echo->sent, wire::stamp_of(arrived));
     uplink_.handle_feedback(now, {from.id, *status.echo, sent, neighbors_.next_counter(from)},

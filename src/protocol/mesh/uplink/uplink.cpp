@@ -69,6 +69,13 @@ void Uplink::note_overhead(Instant now, std::size_t bytes) {
   if (pacer_.resume_at() < now + kBuffer) note_sent(now, bytes);
 }
 
+void Uplink::yield(Instant now, std::size_t bytes) {
+  if (pacer_.resume_at() >= now + kBuffer) return;
+  note_sent(now, std::min<std::size_t>(bytes, capacity().bytes_in(kBuffer)));
+  if (capacity().time_for(static_cast<std::int64_t>(bytes)) > pacer_.burst())
+    paused_until_ = pacer_.resume_at();
+}
+
 void Uplink::note_held_back(Instant now, std::int64_t bytes) {
   if (!ramp_) ramp_ = std::make_unique<RateRamp>();
   ramp_->note_held_back(now, bytes);

@@ -56,6 +56,8 @@ class Uplink {
   void note_sent(Instant now, std::size_t bytes);
   // Bytes that left without waiting for the pacer, on another's behalf.
   void note_overhead(Instant now, std::size_t bytes);
+  // Another sender on this line hands it a burst. What waits behind that is no sign of a slow CPU.
+  void yield(Instant now, std::size_t bytes);
   // Only a browser calls this, and from the start: how many of those bytes wait for SCTP's windows now.
   void note_held_back(Instant now, std::int64_t bytes);
   // `served`: its sender holds a standing order.

@@ -72,6 +72,11 @@ void Homing::note_reply(Instant now, Sessions& sessions, Address from) {
 
 bool Homing::is_moving(Instant now) const { return !shards_.empty() && now < referred_ + kReferralLimit; }
 
+void Homing::note_shard(const Address& shard, const std::optional<Address>& backup) {
+  if (std::ranges::count(shards_, shard) == 0) shards_.push_back(shard);
+  backup_ = backup;
+}
+
 void Homing::note_fed(Instant now) {
   if (patience_ > kLeastPatience || now > starved_at_ - kLeastPatience) starve_after(now, kLeastPatience);
 }
@@ -90,13 +95,23 @@ void Homing::try_another(Instant now, Sessions& sessions) {
 void Homing::handle_wakeup(Instant now, Sessions& sessions) {
   if (now >= repeat_at_) {
     repeat_at_ = kNever;
-    if (++repeats_ % 2 == 0 && !is_moving(now)) try_another(now, sessions);
+    if (++repeats_ % 2 == 0 && !is_moving(now)) {
+      put_backup_first(sessions);
+      try_another(now, sessions);
+    }
     for (TrackerSession& session : sessions) session.report_now();
   }
   if (now >= starved_at_) {
     starve_after(now, std::min(2 * patience_, kMostPatience));
     try_another(now, sessions);
   }
+}
+
+void Homing::put_backup_first(const Sessions& sessions) {
+  const auto backup = std::exchange(backup_, std::nullopt);
+  if (!backup || std::ranges::count(sessions, *backup, &TrackerSession::address) > 0) return;
+  others_.push_front(*backup);
+  shards_.push_back(*backup);
 }
 
 void Homing::set_aside(const Address& tracker) {

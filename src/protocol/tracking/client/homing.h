@@ -31,12 +31,15 @@ class Homing {
 
   void note_request(Instant now, const TrackerSession& session);
   void note_reply(Instant now, Sessions& sessions, Address from);
+  // Its home is a shard, however it came there. If that falls silent, the backup is tried first.
+  void note_shard(const Address& shard, const std::optional<Address>& backup);
   void note_fed(Instant now);
   void try_another(Instant now, Sessions& sessions);
   void handle_wakeup(Instant now, Sessions& sessions);
   [[nodiscard]] Instant next_wakeup() const { return std::min(repeat_at_, starved_at_); }
 
  private:
+  void put_backup_first(const Sessions& sessions);
   void set_aside(const Address& tracker);
   void starve_after(Instant now, Duration patience);
 
@@ -44,6 +47,7 @@ class Homing {
   std::deque<Address> others_;    // In the order in which they will be tried.
   std::vector<Address> shards_;   // Among the sessions. Only a referral leads back to one.
   std::vector<Address> offered_;  // Those of the last referral.
+  std::optional<Address> backup_;
   Instant repeat_at_ = kNever;
   int repeats_ = 0;           // Since the last answer.
   Instant tried_ = kLongAgo;  // The newest of the sessions.

@@ -1,6 +1,8 @@
 // How a viewer moves between the link's trackers and the shards of edges.
 #include "protocol/tracking/client/tracker_client.h"
 
+#include "base/trace.h"
+
 namespace mixcast {
 
 using namespace tracking;
@@ -55,6 +57,16 @@ void TrackerClient::check_edge(Instant now) {
   homing_->try_another(now, sessions_);
 }
 
+void TrackerClient::note_shard(const Address& shard, const Reply& reply) {
+  if (referrals_->shard != shard) MIXCAST_TRACE("shard.joined", {"address", shard});
+  referrals_->edge = Contact{shard, *reply.shard_relay};
+  referrals_->shard = shard;
+  if (backup() && backup()->address() == shard) referrals_->backup.reset();
+  if (reply.backup && (!backup() || backup()->address() != reply.backup))
+    referrals_->backup.emplace(*reply.backup, static_cast<std::uint32_t>(random_.next()));
+  if (homing_) homing_->note_shard(shard, backup() ? std::optional{backup()->address()} : std::nullopt);
+}
+
 void TrackerClient::note_home(Instant now, const Address& tracker, const Reply& reply) {
   if (reply.shard_relay && !referrals_) referrals_ = std::make_unique<Referrals>();
   if (referrals_ && referrals_->is_entry(tracker)) {
@@ -63,7 +75,7 @@ void TrackerClient::note_home(Instant now, const Address& tracker, const Reply& 
   }
   if (!referrals_ || (homing_ && homing_->is_moving(now))) return;
   if (reply.shard_relay) {
-    referrals_->edge = Contact{tracker, *reply.shard_relay};
+    note_shard(tracker, reply);
     if (const auto before = reply.seen_as ? std::exchange(referrals_->seen_by_referrer, {}) : std::nullopt)
       referrals_->seen_at_other_ports =
           before->ip == reply.seen_as->ip && before->port != reply.seen_as->port;

@@ -187,6 +187,8 @@ std::optional<Transmit> TrackerClient::poll_transmit(Instant now, ByteSpan buffe
     statements_.pop_back();
     return Transmit{.to = to, .size = encode(channel_, statement, buffer)};
   }
+  if (const auto request = backup() ? backup()->poll_request(now) : std::nullopt)
+    return Transmit{.to = backup()->address(), .size = encode(channel_, *request, buffer)};
   if (now < next_wakeup_) return std::nullopt;
   handle_wakeup(now);
   std::optional<Transmit> transmit;
@@ -261,6 +263,7 @@ bool TrackerClient::handle_message(Instant now, const Datagram& datagram, Messag
   }
   const auto session = std::ranges::find(sessions_, datagram.from, &TrackerSession::address);
   auto* reply = std::get_if<Reply>(&message);
+  if (reply && backup() && backup()->handle_reply(datagram.from, *reply)) return true;
   if (session == sessions_.end()) return reply && handle_origin_reply(datagram, *reply);
   if (const auto* list = std::get_if<EdgeList>(&message)) return take_edge_list(now, datagram.from, *list);
   if (referrals_ && now < referrals_->doubted_until && !referrals_->is_entry(datagram.from)) return true;

@@ -8,6 +8,7 @@
 #include "base/crypto/crypto.h"
 #include "base/node.h"
 #include "protocol/tracking/beacon.h"
+#include "protocol/tracking/client/backup_shard.h"
 #include "protocol/tracking/client/homing.h"
 #include "protocol/tracking/client/nat_detector.h"
 #include "protocol/tracking/client/tracker_session.h"
@@ -53,6 +54,10 @@ class TrackerClient {
   void set_reaches_browsers(bool reaches);
   // Safe to call at any rate: it paces and repeats its own requests. A new client asks by itself.
   void want_candidates(Instant now);
+  // Safe to call at any rate.
+  void want_backup_edge(Instant now) {
+    if (backup()) backup()->want_relay(now);
+  }
   // The rung in which candidates are wanted from now on.
   void seek_rung(Instant now, Rung rung);
   // For one that the origin has stopped feeding. If no tracker answers, this asks the origin's own address
@@ -100,7 +105,11 @@ class TrackerClient {
   [[nodiscard]] std::optional<Contact> origin() const;
   // The relay of the shard that we are at, if any.
   [[nodiscard]] std::optional<Contact> edge() const { return referrals_ ? referrals_->edge : std::nullopt; }
-  // The shard that we were last referred to.
+  // That of its backup, once it has been wanted.
+  [[nodiscard]] std::optional<Contact> backup_edge() const {
+    return backup() ? backup()->relay() : std::nullopt;
+  }
+  // The shard that we are at, or were last referred to.
   [[nodiscard]] std::optional<Address> shard() const { return referrals_ ? referrals_->shard : std::nullopt; }
   [[nodiscard]] std::optional<EventState> event_state(Instant now) const;
   [[nodiscard]] const Crypto& crypto() const { return *crypto_; }
@@ -134,19 +143,25 @@ class TrackerClient {
     std::vector<tracking::TrackerSession> entry;  // With the link's trackers, as they were at the first.
     std::optional<Address> shard;
     std::optional<Contact> edge;
+    std::optional<tracking::BackupShard> backup;
     std::optional<Address> seen_by_referrer;
     bool seen_at_other_ports = false;  // By the referrer and the shard.
     std::optional<EventTime> vouched;  // When the origin or a tracker of the link last spoke for the shard.
     Instant doubted_until = kLongAgo;
 
     [[nodiscard]] bool is_entry(const Address& tracker) const {
-      return entry.empty() || std::ranges::count(entry, tracker, &tracking::TrackerSession::address) > 0;
+      if (entry.empty()) return tracker != shard;  // Its page has led it to the shard.
+      return std::ranges::count(entry, tracker, &tracking::TrackerSession::address) > 0;
     }
   };
 
   void follow_referral(Instant now, tracking::TrackerSession& from, const tracking::Referral& referral);
   [[nodiscard]] bool take_edge_list(Instant now, const Address& shard, const tracking::EdgeList& list);
   void check_edge(Instant now);
+  [[nodiscard]] tracking::BackupShard* backup() const {
+    return referrals_ && referrals_->backup ? &*referrals_->backup : nullptr;
+  }
+  void note_shard(const Address& shard, const Reply& reply);
   void note_home(Instant now, const Address& tracker, const Reply& reply);
   [[nodiscard]] bool handle_message(Instant now, const Datagram& datagram, tracking::Message& message);
   [[nodiscard]] bool handle_reply(Instant now, Instant arrived, tracking::TrackerSession& session,

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <span>
+
+#include "protocol/tracking/level.h"
+
+namespace mixcast {
+
+// Shares out a shard's uplink (journal/lending.md). Its *dependents* come first: captive viewers, and those
+// who stay on the HTTP stream. They get the *lent rung*, which is the highest that all of them can have.
+// Joiners' streams come next. What is left goes as *loans* to viewers whom the mesh could serve, and does not
+// yet.
+class Lending {
+ public:
+  // Of one rung. The counts are of whole streams.
+  struct Load {
+    Rate stream;  // With the overhead of its lanes.
+    double roots = 0;
+    double captives = 0;
+    double loans = 0;
+    int waiting_captives = 0;  // They have no lane yet.
+    int debtors = 0;           // Viewers with a loan that is no longer new.
+  };
+  struct Line {
+    Rate capacity;
+    Rate streams;               // What HTTP takes of it.
+    double stream_viewers = 0;  // Those who stay there.
+  };
+  using Loads = std::array<Load, kMaxRungs + 1>;
+
+  void update(const Level& level, const Line& line, const Loads& loads);
+
+  [[nodiscard]] Rung lent_rung() const { return lent_; }
+  // What roots and captive viewers take.
+  [[nodiscard]] Rate committed() const { return committed_; }
+  // What can be lent for good.
+  [[nodiscard]] Rate credit() const { return credit_; }
+  // Whether the loans are more than that.
+  [[nodiscard]] bool overdrawn() const { return overdrawn_; }
+  // For how many more dependents the uplink has room, at the lowest rung.
+  [[nodiscard]] double room() const { return room_; }
+  // How many streams of that rung may be booked.
+  [[nodiscard]] double allowance(Rung rung, const Loads& loads) const;
+
+ private:
+  Line line_;
+  Rung lent_ = kWholeStream;
+  Rate committed_;
+  Rate credit_;
+  bool overdrawn_ = false;
+  double room_ = 0;
+};
+
+}  // namespace mixcast

@@ -1,0 +1,69 @@
+#include "edge/shard/lending.h"
+
+#include <gtest/gtest.h>
+
+namespace mixcast {
+namespace {
+
+// A shard of 100 Mbit/s, and rungs of 4, 2 and 1.
+class LendingTest : public testing::Test {
+ protected:
+  void update(double stream_viewers, double streams_kbps = 0) {
+    lending_.update(level_, {Rate::kbps(100'000), Rate::kbps(streams_kbps), stream_viewers}, loads_);
+  }
+
+  Level level_{.rungs = std::vector<Level::Terms>(3)};
+  Lending::Loads loads_{{{}, {Rate::kbps(4000)}, {Rate::kbps(2000)}, {Rate::kbps(1000)}}};
+  Lending lending_;
+};
+
+TEST_F(LendingTest, DependentsGetTheHighestRungThatAllOfThemCanHave) {
+  loads_[1].captives = 10;
+  update(0);
+  EXPECT_EQ(lending_.lent_rung(), 1);
+
+  update(10);
+  EXPECT_EQ(lending_.lent_rung(), 2);
+
+  loads_[2].waiting_captives = 20;
+  update(10);
+  EXPECT_EQ(lending_.lent_rung(), 3);
+}
+
+TEST_F(LendingTest, AFewLeaversDoNotRaiseTheLentRung) {
+  update(31);
+  update(27);
+  EXPECT_EQ(lending_.lent_rung(), 3);
+
+  update(15);
+  EXPECT_EQ(lending_.lent_rung(), 2);
+}
+
+TEST_F(LendingTest, ARungWithoutVideoIsNotLent) {
+  level_.rungs[2].live = false;
+  update(100);
+
+  EXPECT_EQ(lending_.lent_rung(), 2);
+}
+
+TEST_F(LendingTest, LoansInHighRungsKeepNoJoinerOut) {
+  update(20);
+  const double room = lending_.room();
+  loads_[1].loans = 15;
+  update(20);
+
+  EXPECT_TRUE(lending_.overdrawn());
+  EXPECT_EQ(lending_.room(), room);
+}
+
+TEST_F(LendingTest, StreamsDisplaceLoansButNeitherRootsNorCaptives) {
+  loads_[2] = {.stream = Rate::kbps(2000), .roots = 2, .captives = 20, .loans = 10};
+  update(0);
+  EXPECT_GT(lending_.allowance(2, loads_), 32);
+
+  update(0, 60'000);
+  EXPECT_EQ(lending_.allowance(2, loads_), 22);
+}
+
+}  // namespace
+}  // namespace mixcast
