@@ -105,6 +105,7 @@ async function inTheComponent(show, browser) {
   await player.evaluate((element) => void (element.quality = "audio"));
   await reports({ state: "listening" });
   await hearsPitch(frame, 440);
+  await page.close();
 }
 
 test("a fan chooses", { skip: !hasWasm }, (t) =>
@@ -123,4 +124,9 @@ test("a fan chooses", { skip: !hasWasm }, (t) =>
     await withPage("by keyboard, with Media Source", { lacks: "delete window.VideoDecoder" }, byKeyboard, captionsAreOnTime);
     await withPage("on a phone, whose size limits the rung", PHONE, onAPhone);
     await t.test("through the component", () => inTheComponent(show, browser));
+    await t.test("on the page of `watch`", async () => {
+      const page = await openLadderPage(browser, (await show.watch("--no-port-mapping")).url);
+      await page.selectOption("#quality", "medium", { force: true });
+      await showsRung(page, "medium");
+    });
   }));

@@ -36,8 +36,12 @@ export class CaptionDecoder {
   /** @param {Uint8Array[]} units One picture's SEI NAL units. */
   push(units) {
     const sample = join(units.flatMap((nal) => [[0, nal.length >> 16, nal.length >> 8, nal.length], nal]));
-    const fields = extractCta608DataFromSample(new DataView(sample.buffer), 0, sample.length);
-    this.#parsers.forEach((parser, field) => parser.addData(0, fields[field]));
+    try {
+      const fields = extractCta608DataFromSample(new DataView(sample.buffer), 0, sample.length);
+      this.#parsers.forEach((parser, field) => parser.addData(0, fields[field]));
+    } catch {
+      // The library throws at a damaged SEI. That costs two letters, and must not stop the player.
+    }
   }
 
   /** @param {string} channel What it shows now. */
