@@ -266,6 +266,16 @@ TEST(Switchboard, AChannelThatIsSilentAndJammedIsClosedBeforeItFallsIdle) {
   EXPECT_FALSE(tab.made[quiet].closed);
 }
 
+TEST(Switchboard, AProbePingsOnceAndTellsOfTheAnswer) {
+  Tab tab{2};
+  tab.run_for(200ms);
+  for (int turn = 0; turn < 3; ++turn) EXPECT_LT(tab.board.probe(tab.now, kTracker), tab.now);
+  EXPECT_THAT(tab.made[1].sent, ElementsAre(Bytes{static_cast<std::uint8_t>(Signal::kPing)}));
+  std::ignore =
+      tab.board.handle_message(tab.now, ConnectionId{1}, Bytes{static_cast<std::uint8_t>(Signal::kPong)});
+  EXPECT_EQ(tab.board.probe(tab.now, kTracker), tab.now);
+}
+
 TEST(Switchboard, AHostThatHasForgottenUsIsDialedAgain) {
   Tab tab{2};
   tab.board.send(tab.now, kTracker, kDatagram, {});

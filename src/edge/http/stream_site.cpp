@@ -205,9 +205,9 @@ void StreamSite::send_ladder(ClientId id, const Client& client) {
   if (!rungs_.ladder().empty()) send(client, rungs_.describe(std::to_string(id), client.wish));
 }
 
-bool StreamSite::has_room_for(double kbps) const {
+bool StreamSite::has_room_for(double kbps, bool confined) const {
   for (Rung rung = 0; rung <= kMaxRungs; ++rung) kbps += rungs_.cost(rung).to_kbps() * streams_[rung];
-  return kbps <= bandwidth_.to_kbps();
+  return kbps <= bandwidth_.to_kbps() || (confined && kbps <= for_confined_.to_kbps());
 }
 
 // It frees the ticket's seat for this request.
@@ -238,11 +238,8 @@ tl::expected<void, http::Response> StreamSite::check_ticket(Instant now, EventTi
 
 // Nobody is thrown out for a newcomer, unless one site holds most of the streams.
 bool StreamSite::make_room(const Client& newcomer) {
-  if (has_room_for(rungs_.cost(newcomer.rung).to_kbps())) return true;
-  if (newcomer.confined && for_confined_ > Rate{} &&
-      stats(newcomer.opened).lasting_rate.to_kbps() + rungs_.cost(newcomer.rung).to_kbps() <=
-          for_confined_.to_kbps())
-    return true;
+  // Joiners count too, since any of them may turn out to be confined.
+  if (has_room_for(rungs_.cost(newcomer.rung).to_kbps(), newcomer.confined)) return true;
   if (sites_.most_held() <= std::max(sites_.held_by(newcomer.site) + 1, clients_.size() / 2)) return false;
   dismiss(*sites_.next_to_go(), full());
   return true;

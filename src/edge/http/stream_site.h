@@ -39,7 +39,7 @@ class StreamSite {
   void set_event(const std::optional<EventState>& event);
   void set_route(Route route);
   // What all streams together may take. It turns newcomers away, and ends no stream.
-  // Those who cannot reach the mesh are let in beyond that, while all lasting streams fit in `for_confined`.
+  // Those who cannot reach the mesh are let in beyond that, while all streams fit in `for_confined`.
   void set_bandwidth(Rate bandwidth, Rate for_confined = {});
   void add(Instant now, const Body& body);
   // Call it every kTick.
@@ -74,7 +74,7 @@ class StreamSite {
   [[nodiscard]] http::Response change_rung(Instant now, const http::Request& request);
   void assign_rungs(bool tell_all);
   void move(ClientId id, Client& client, Rung rung);
-  [[nodiscard]] bool has_room_for(double kbps) const;
+  [[nodiscard]] bool has_room_for(double kbps, bool confined = false) const;
   void send_ladder(ClientId id, const Client& client);
   [[nodiscard]] tl::expected<void, http::Response> check_ticket(Instant now, EventTime wall_clock,
                                                                 const http::Request& request, Client& client);
