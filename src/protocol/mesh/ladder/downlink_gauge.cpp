@@ -1,17 +1,21 @@
 #include "protocol/mesh/ladder/downlink_gauge.h"
 
 #include <algorithm>
+#include <numeric>
 
 namespace mixcast {
 namespace {
 
 constexpr Duration kWindow = 200ms;
 constexpr Duration kSlot = kWindow / 2;
+// A short window holds a dozen packets of a narrow line.
+constexpr double kAgreement = 1.18;
 // If every neighbor's datagrams have waited this long, the queue is our own.
 constexpr Duration kQueue = 100ms;
 constexpr Duration kShortQueue = 50ms;
 // A keyframe that overflows a short buffer leaves less than this in the loss rate once it has passed.
 constexpr double kHeavyLoss = 0.25;
+constexpr double kFirstLoss = 0.1;
 // A full link is never idle. This is a full packet at 200 kbit/s.
 constexpr Duration kLongestGap = 60ms;
 // What was lost in a cut stays in the loss rate for a while.
@@ -23,15 +27,18 @@ constexpr Duration kLossMemory = 3s;
 void DownlinkGauge::note(const Arrival& arrival) {
   const Duration gap = arrival.at - std::exchange(last_, arrival.at);
   if (gap > kSilence) resumed_ = arrival.at;
-  const bool drops = arrival.loss > kHeavyLoss && arrival.at - resumed_ > kLossMemory;
-  if (gap > kLongestGap || (!drops && arrival.queued < kShortQueue)) relaxed_ = arrival.at;
+  const double loss = arrival.at - resumed_ > kLossMemory ? arrival.loss : 0;
+  const bool drops = loss > kHeavyLoss;
+  if (gap > kLongestGap || (loss < kFirstLoss && arrival.queued < kShortQueue)) relaxed_ = arrival.at;
   const bool full = gap <= kLongestGap && (drops || arrival.queued > kQueue) && since_ != kNever;
   count(arrival.at, arrival.bytes);
   // If the queue grows this fast, the link is offered over twice what it carries, and waiting costs seconds.
   const bool floods = arrival.queued - first_queued_ > kWindow / 4;
   if (full && arrival.at - since_ < (floods ? kWindow / 2 : kWindow)) return;
   // The loss rate stays high for a while after the link has drained, so a window with no queue may read low.
-  if (full) measured_ = arrival.queued > kQueue ? Rate::of(bytes_, arrival.at - since_) : peak();
+  const bool queues = arrival.queued > kQueue;
+  if (full) read(queues ? Rate::of(bytes_, arrival.at - since_) : peak(), !queues, floods);
+  if (!full && !fresh_) reading_.windows = 0;
   since_ = arrival.at;
   first_queued_ = arrival.queued;
   bytes_ = 0;
@@ -43,6 +50,14 @@ void DownlinkGauge::note_stray(Instant at, std::size_t bytes) {
     relaxed_ = resumed_ = at;
   }
   count(at, bytes);
+}
+
+void DownlinkGauge::read(Rate rate, bool drops, bool floods) {
+  const auto [low, high] = std::minmax({rate, reading_.bandwidth});
+  const bool agrees = reading_.windows > 0 && high <= low * kAgreement;
+  reading_ = {agrees ? Rate{std::midpoint(low.bits_per_second, high.bits_per_second)} : rate,
+              agrees ? reading_.windows + 1 + int{floods} : 1, drops};
+  fresh_ = true;
 }
 
 void DownlinkGauge::count(Instant at, std::size_t bytes) {

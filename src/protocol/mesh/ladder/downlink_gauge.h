@@ -9,7 +9,8 @@
 namespace mixcast {
 
 // Measures a viewer's downlink while it is full. A link that has a queue, or drops, delivers at exactly its
-// bandwidth. So a hiccup, whose backlog drains fast, does not look like a narrow line.
+// bandwidth. So a hiccup, whose backlog drains fast, does not look like a narrow line. A sender's queue or an
+// SCTP window delays datagrams too, but lets them through unevenly, so only windows that agree are believed.
 class DownlinkGauge {
  public:
   struct Arrival {
@@ -19,19 +20,28 @@ class DownlinkGauge {
     double loss = 0;    // The share of recent datagrams, from all neighbors.
   };
 
+  struct Reading {
+    Rate bandwidth;
+    int windows = 0;     // In a row, that were full at about this rate. A flood counts twice.
+    bool drops = false;  // Its buffer is too short for a queue.
+  };
+
   // For each datagram from a neighbor.
   void note(const Arrival& arrival);
   // For any other. It is not known how long that waited.
   void note_stray(Instant at, std::size_t bytes);
 
-  // The bandwidth, once for each window through which the link was full.
-  [[nodiscard]] std::optional<Rate> take() { return std::exchange(measured_, std::nullopt); }
+  // One for each window through which the link was full.
+  [[nodiscard]] std::optional<Reading> take() {
+    return std::exchange(fresh_, false) ? std::optional{reading_} : std::nullopt;
+  }
   // Whether a short queue has stood for a while. That is the first sign of a link that fills.
   [[nodiscard]] bool strained() const;
   // The most that it has delivered in the last half second or so. The bandwidth is at least that.
   [[nodiscard]] Rate peak() const;
 
  private:
+  void read(Rate rate, bool drops, bool floods);
   void count(Instant at, std::size_t bytes);
 
   std::array<std::int64_t, 7> slots_{};  // Bytes, oldest first.
@@ -42,7 +52,8 @@ class DownlinkGauge {
   Instant resumed_ = kLongAgo;  // After the last silence.
   Duration first_queued_{};     // At `since_`.
   std::int64_t bytes_ = 0;
-  std::optional<Rate> measured_;
+  Reading reading_;
+  bool fresh_ = false;
 };
 
 }  // namespace mixcast

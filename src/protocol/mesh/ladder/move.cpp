@@ -5,7 +5,8 @@
 namespace mixcast {
 namespace {
 
-constexpr Duration kProbeStep = 350ms;
+// Time for a lane to begin, and for the gauge to show what it has done.
+constexpr Duration kProbeStep = 550ms;
 // For how long the new rung must have come in time. A climb sees at least one keyframe.
 constexpr Duration kProofOfClimb = 1500ms;
 constexpr Duration kProof = 400ms;

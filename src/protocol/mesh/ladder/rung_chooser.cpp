@@ -13,6 +13,8 @@ namespace {
 constexpr double kMargin = 1.4;
 constexpr double kMarginToStay = 1.15;
 constexpr double kMarginToFinish = 0.9;
+// A short buffer loses part of every burst, and then part of its repairs.
+constexpr double kMarginOfShortBuffer = 1.5;
 // Two rungs overlap only for seconds.
 constexpr double kMarginOfBoth = 1.3;
 // Estimates of an uplink wander by about this much, and dip further for some seconds.
@@ -47,7 +49,8 @@ void RungChooser::set_wish(RungWish wish) {
   rest_until_ = kLongAgo;
 }
 
-void RungChooser::note_downlink(Instant now, Rate bandwidth) {
+void RungChooser::note_downlink(Instant now, Rate bandwidth, bool drops) {
+  drops_ = drops;
   if (!downlink_)
     downlink_memory_ = now - downlink_until_ < 3 * kFirstRest ? doubled(downlink_memory_) : kFirstRest;
   downlink_ = bandwidth;
@@ -58,7 +61,7 @@ void RungChooser::note_downlink(Instant now, Rate bandwidth) {
 
 void RungChooser::note_strain(Instant now, Rate rate) {
   if (downlink_ && measured_ && now - full_at_ < kSettling) return;
-  note_downlink(now, rate);
+  note_downlink(now, rate, drops_);
   measured_ = false;
 }
 
@@ -90,7 +93,9 @@ RungChooser::Choice RungChooser::choose(Instant now, const Facts& facts) {
   const Rung best = std::max(ceiling_, earned(facts));
   const Rung entry = std::max(best, level.base());
   entering_ = watched == kWholeStream || (entering_ && !facts.playing);
-  if (!valid || (entering_ && entry != watched)) return {entry, SwitchReason::kChoice, true};
+  // A joiner that is about to play does not start over for a higher rung.
+  const bool misplaced = entering_ && (entry > watched || (entry < watched && !facts.receiving));
+  if (!valid || misplaced) return {entry, SwitchReason::kChoice, true};
   if (!level[watched].live)
     return {entry, SwitchReason::kChoice, !is_audio(level.ladder[watched - kTopRung])};
   const auto lower = step_down(now, facts, best);
@@ -102,6 +107,9 @@ std::optional<RungChooser::Choice> RungChooser::step_down(Instant now, const Fac
   const Rate rate = facts.level[facts.watched].rate;
   if (for_downlink(facts) > facts.watched)
     return {{best, SwitchReason::kDownlink, downlink_ < rate * kMarginToFinish}};
+  // Readings wander, and the switch point may be seconds away.
+  const bool narrow = downlink_ && measured_ && *downlink_ < rate * (kMargin * kMarginOfBoth);
+  if (narrow && facts.approached > facts.watched) return {{facts.approached, SwitchReason::kDownlink}};
   if (for_screen(facts) > facts.watched) return {{best, SwitchReason::kChoice}};
   if (best <= facts.watched) earned_ = now;
   if (now - earned_ > from_ms(to_ms(kDip) * (1 + 2 * luck_))) return {{best, SwitchReason::kShortage}};
@@ -112,7 +120,6 @@ std::optional<RungChooser::Choice> RungChooser::step_down(Instant now, const Fac
   const Duration patience =
       facts.approached == lower ? 0ms : kLeastPatience + from_ms(to_ms(kSpread) * merit);
   if (!lower || pressure_ <= patience) return std::nullopt;
-  const bool narrow = downlink_ && measured_ && *downlink_ < rate * (kMargin * kMarginOfBoth);
   return {{*lower, narrow ? SwitchReason::kDownlink : SwitchReason::kShortage}};
 }
 
@@ -170,9 +177,10 @@ Rung RungChooser::for_screen(const Facts& facts) const {
 Rung RungChooser::for_downlink(const Facts& facts) const {
   return highest(facts.level, [&](Rung rung) {
     if (!measured_ && rung >= facts.watched) return true;
-    const double margin = rung == facts.approached ? kMargin / kIncumbency : kMargin;
-    return !downlink_ ||
-           *downlink_ >= facts.level[rung].rate * (rung == facts.watched ? kMarginToStay : margin);
+    const double to_stay = drops_ ? kMarginOfShortBuffer : kMarginToStay;
+    const double margin =
+        std::max(rung == facts.approached ? kMargin / kIncumbency : kMargin, to_stay * 1.03);
+    return !downlink_ || *downlink_ >= facts.level[rung].rate * (rung == facts.watched ? to_stay : margin);
   });
 }
 

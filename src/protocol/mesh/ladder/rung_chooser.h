@@ -17,6 +17,7 @@ class RungChooser {
     Rung watched = kWholeStream;
     Rung approached = kWholeStream;  // The one that it is moving to, if any.
     std::optional<Rate> uplink;      // None until it is measured.
+    bool receiving = false;          // It has verified a piece of the watched rung.
     bool playing = false;
     bool lacking = false;  // A lane has no supplier, and is sold out.
     bool behind = false;   // A piece is long overdue, though newer ones come.
@@ -31,8 +32,8 @@ class RungChooser {
   RungChooser(RungWish wish, double luck) : wish_(std::move(wish)), luck_(luck), draw_(luck) {}
 
   void set_wish(RungWish wish);
-  // The downlink is full, and delivers this much.
-  void note_downlink(Instant now, Rate bandwidth);
+  // The downlink is full, and delivers this much. `drops`: its buffer is short.
+  void note_downlink(Instant now, Rate bandwidth, bool drops);
   // It began to fill at about this rate, with a second rung. That limits climbs, and is no reason to step
   // down.
   void note_strain(Instant now, Rate rate);
@@ -82,7 +83,8 @@ class RungChooser {
   Rung ceiling_ = kWholeStream;
   bool climbing_ = false;
   bool measured_ = false;  // The downlink was, and not only guessed.
-  bool entering_ = true;   // It has neither played nor stepped down yet.
+  bool drops_ = false;
+  bool entering_ = true;  // It has neither played nor stepped down yet.
 };
 
 }  // namespace mixcast

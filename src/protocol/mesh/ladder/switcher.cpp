@@ -19,6 +19,9 @@ constexpr Duration kReserveKept = 6s;
 // With a hole of this age, the watched rung does not come as it should.
 constexpr Duration kBehind = tuning::kLiveAge + tuning::kTwoTries;
 
+// One fewer will do if the pieces are late already.
+constexpr int kSureWindows = 3;
+// With so much upload a viewer earns the top rung, and can carry a lower one.
 constexpr double kTopStreamsWorthFinding = 2;
 
 double luck_of(PeerId self) { return Random{static_cast<std::uint64_t>(self)}.unit(); }
@@ -128,24 +131,29 @@ void Switcher::keep_all(Instant now, const Level& level, Playback& playback, Joi
   host_.trackers.seek_rung(now, neediest);
 }
 
+RungChooser::Facts Switcher::facts(Instant now, const Level& level, const Playback& playback) const {
+  const Uplink& uplink = watched_->exchange().uplink();
+  const bool begun = playback.playing() && playback.played() > 0;
+  return {.level = level,
+          .watched = watched_->rung(),
+          .approached = move_ ? move_->swarm().rung() : kWholeStream,
+          .uplink = uplink.unmeasured() ? std::nullopt : std::optional{uplink.capacity()},
+          .receiving = watched_->store().last_verified() != kLongAgo,
+          .playing = begun && now - playback.played_at() < kBehind,
+          .lacking = watched_->lacking(),
+          .behind = falls_behind(now, playback)};
+}
+
 void Switcher::choose(Instant now, const Level& level, Playback& playback, Joiner& joiner) {
   const Rung watched = watched_->rung();
   const bool valid = watched != kWholeStream && watched <= level.ladder.size();
   if (move_ && (!valid || move_->swarm().rung() > level.ladder.size())) leave(move_);
   if (carrier_ && (!valid || carrier_->swarm().rung() > level.ladder.size())) leave(carrier_);
   playback.aim_at(&watched_->store(), jumped_for_);
-  if (valid) watch_downlink(now, level);
-  Uplink& uplink = host_.exchange.egress->uplink;
-  uplink.set_worth_finding(level[kTopRung].rate * kTopStreamsWorthFinding);
+  if (valid) watch_downlink(now, level, falls_behind(now, playback));
+  host_.exchange.egress->uplink.set_worth_finding(level[kTopRung].rate * kTopStreamsWorthFinding);
   const bool begun = playback.playing() && playback.played() > 0;
-  const RungChooser::Facts facts{
-      .level = level,
-      .watched = watched,
-      .approached = move_ ? move_->swarm().rung() : kWholeStream,
-      .uplink = uplink.unmeasured() ? std::nullopt : std::optional{uplink.capacity()},
-      .playing = begun && now - playback.played_at() < kBehind,
-      .lacking = watched_->lacking(),
-      .behind = falls_behind(now, playback)};
+  const RungChooser::Facts facts = this->facts(now, level, playback);
   const RungChooser::Choice choice = chooser_.choose(now, facts);
   const bool moves = choice.rung != watched;
   if (moves || chooser_.troubled()) reserve_until_ = begun ? now + kReserveKept : kLongAgo;
@@ -162,10 +170,10 @@ void Switcher::choose(Instant now, const Level& level, Playback& playback, Joine
 }
 
 // A second swarm that fills the downlink goes before the picture suffers, without waiting for a measurement.
-void Switcher::watch_downlink(Instant now, const Level& level) {
-  if (const auto bandwidth = downlink_.take()) {
-    MIXCAST_TRACE("downlink.full", {"kbps", bandwidth->to_kbps()});
-    chooser_.note_downlink(now, *bandwidth);
+void Switcher::watch_downlink(Instant now, const Level& level, bool behind) {
+  if (const auto reading = downlink_.take(); reading && reading->windows + int{behind} >= kSureWindows) {
+    MIXCAST_TRACE("downlink.full", {"kbps", reading->bandwidth.to_kbps()}, {"drops", reading->drops});
+    chooser_.note_downlink(now, reading->bandwidth, reading->drops);
   }
   if (!downlink_.strained()) return;
   const auto fills = [&](const Swarm& swarm, double part) {

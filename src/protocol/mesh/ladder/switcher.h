@@ -44,7 +44,8 @@ class Switcher {
  private:
   void keep_all(Instant now, const Level& level, Playback& playback, Joiner& joiner);
   void choose(Instant now, const Level& level, Playback& playback, Joiner& joiner);
-  void watch_downlink(Instant now, const Level& level);
+  void watch_downlink(Instant now, const Level& level, bool behind);
+  [[nodiscard]] RungChooser::Facts facts(Instant now, const Level& level, const Playback& playback) const;
   [[nodiscard]] bool falls_behind(Instant now, const Playback& playback) const;
   void jump(Instant now, RungChooser::Choice choice, Playback& playback, Joiner& joiner);
   void begin_move(Instant now, RungChooser::Choice choice, const Level& level);
