@@ -19,7 +19,8 @@ With FFmpeg killed, and later stopped, a viewer of the source and the export lac
 Its viewers lost 1.4 s.
 
 **What went wrong.** The rungs lacked their last pictures by SRT, though not from a file. FFmpeg gives those up only when its input ends, and SRT's close comes
-after the hold. They are now written after the source's end.
+after the hold. They are now written after the source's end. An encoder that reconnected at once was refused while that went on; it now waits.
+On a busy machine FFmpeg missed the first keyframe, so the event began without a ladder, and a viewer lost 7 pictures when one formed. It now forms without waiting for a rung that has yet to begin.
 
 **Cost.** End waits 1 s for what is held. A stop or a crash loses the held half second on that server, as it loses what is on the line.
 

@@ -36,7 +36,7 @@ void LadderSplitter::take_over_from(const LadderSplitter& other) {
 }
 
 std::optional<LadderSplitter::Split> LadderSplitter::poll(Instant now) {
-  if (candidate_ && now >= candidate_->until) candidate_.reset();
+  if (candidate_ && now >= candidate_->until) stop_waiting(*candidate_);
   if (splits_.empty() || (candidate_ && candidate_->id == splits_.front().segment.id)) return std::nullopt;
   Split split = std::move(splits_.front());
   splits_.pop_front();
@@ -99,6 +99,17 @@ void LadderSplitter::judge(Instant now, Rung rung, const TsPacket& packet, const
   const auto awaited = std::span{candidate_->awaited}.subspan(
       kTopRung, std::min<std::size_t>(filter_.videos().size(), kMaxRungs));
   if (filter_.complete() && std::ranges::count(awaited, true) == 0) accept(now);
+}
+
+// A rung that has yet to begin, as while a transcoder starts, does not keep the others from being a ladder.
+void LadderSplitter::stop_waiting(const Candidate& candidate) {
+  const std::vector<ElementaryStream>& videos = filter_.videos();
+  bool lined_up = filter_.complete() && !candidate.awaited[kTopRung];
+  for (std::size_t i = 1; i < std::min<std::size_t>(videos.size(), kMaxRungs); ++i) {
+    const bool has_begun = candidate.first_packets[i + kTopRung] || height_of(videos[i]) != 0;
+    lined_up = lined_up && !(candidate.awaited[i + kTopRung] && has_begun);
+  }
+  lined_up ? accept(candidate.until) : candidate_.reset();
 }
 
 void LadderSplitter::accept(Instant now) {

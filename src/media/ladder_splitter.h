@@ -51,6 +51,7 @@ class LadderSplitter {
   void nominate(Instant now, SegmentId id);
   void read(Instant now, const TsPacket& packet, Split& split);
   void judge(Instant now, Rung rung, const TsPacket& packet, const PacketReading& reading);
+  void stop_waiting(const Candidate& candidate);
   void accept(Instant now);
   bool admits(Instant now, Rung rung, const PacketReading& reading);
   [[nodiscard]] std::string name_of(std::size_t program) const;

@@ -145,6 +145,21 @@ TEST(LadderSplitter, ProgramsOfTwoCodecsAreNoLadder) {
   EXPECT_THAT(run.warnings, HasSubstr("they mix H.264 and"));
 }
 
+TEST(LadderSplitter, ARungThatBeginsLateIsPartOfTheLadderFromTheStart) {
+  const Bytes stream = encode_ladder();
+  constexpr int kLowestPid = 0x102;
+  Bytes late;
+  for (int keyframes = 0; const TsPacket packet : ts_packets(stream)) {
+    keyframes += packet.pid() == kLowestPid && packet.random_access() ? 1 : 0;
+    if (packet.pid() != kLowestPid || keyframes > 1)
+      late.insert(late.end(), packet.bytes().begin(), packet.bytes().end());
+  }
+  const Splitting run{late};
+  ASSERT_EQ(run.switch_points(), 4);
+  EXPECT_EQ(run.splitter.ladder().at(2).height, 48);
+  EXPECT_EQ(frame_hashes(run.watch({1}), "-map 0:v"), frame_hashes(stream, "-map 0:v:0"));
+}
+
 TEST(LadderSplitter, ARungThatStopsDoesNotHoldTheOthersUp) {
   const Bytes stream = encode_ladder();
   constexpr int kLowestPid = 0x102;
