@@ -33,3 +33,9 @@ The first option was built in the belief that players wait for the next keyframe
 
 Players wait for every track in the PMT. Taking the track out would be a change of tracks, which is itself fatal to some players. So after 1 s without audio,
 the relay writes silent AAC frames in the track's own format. With a gap of 6 s in the audio, Chromium played 30 pictures a second throughout (one run). Other codecs are not filled.
+
+## Audio that starts late
+
+RTMP has no list of tracks, so audio that began 11 s late added one, and Chromium stopped for good in spite of the discontinuity. Now HLS lists an AAC track for every
+stream by RTMP from its start, and fills it with silence (`AudioSlot`). Chromium then showed 28 pictures a second, against none (one run each).
+Declaring that track at the origin would have made every show without audio amber, and put an empty track into its recording.

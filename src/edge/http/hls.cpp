@@ -16,11 +16,12 @@ void Hls::add(const Segment& segment) {
     playlist_.set_target(segment.chunk->target_s * 1s);
     finish(segment.chunk->previous_ms * 1ms);
   }
-  tables_.observe(segment.media);
+  const Bytes with_audio = audio_slot_.pass(segment.media);
+  tables_.observe(with_audio);
   const auto& known = announced_.tables().streams();
   if (segment.keyframe || known.empty() || known == tables_.tables().streams()) announced_ = tables_;
   if (segment.chunk && segment.chunk->begins) begin(segment);
-  const Bytes media = filler_.pass(segment.media);
+  const Bytes media = filler_.pass(with_audio);
   if (open_) append(media);
   last_born_ = segment.born;
 }

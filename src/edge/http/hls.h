@@ -2,6 +2,7 @@
 
 #include "base/segment.h"
 #include "edge/http/hls_playlist.h"
+#include "media/audio_slot.h"
 #include "media/latest_tables.h"
 #include "media/silence_filler.h"
 #include "media/skip_finder.h"
@@ -38,6 +39,7 @@ class Hls {
   std::optional<HlsChunk> open_;
   bool broken_ = true;  // Something is missing since the last chunk.
   SkipFinder skips_;
+  AudioSlot audio_slot_;
   SilenceFiller filler_;
   LatestTables tables_;
   LatestTables announced_;  // Those with the tracks that players know. They learn of others at a keyframe.
