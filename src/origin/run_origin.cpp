@@ -168,13 +168,13 @@ class OriginHost {
       inform(*news);
       if (options_.on_news) options_.on_news(*news);
     }
-    if (partnership_->dismissal() && driver_->kept_post().is_done(now)) dismiss();
+    if (partnership_->dismissal() && driver_->spares().may_leave(now)) dismiss();
     if (partnership_->gives_up(now)) give_up();
   }
 
   bool stays_for_partners(Instant now) {
     if (!driver_ || loop_.stopping()) return false;
-    return (publisher_.has_ended() && !driver_->kept_post().is_done(now)) ||
+    return (publisher_.has_ended() && !driver_->spares().may_leave(now)) ||
            partnership_->stays_for_copies(now);
   }
 

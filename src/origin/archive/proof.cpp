@@ -190,7 +190,7 @@ class Proof {
     }
     if (run.previous == 0) {
       // An origin that was elected knowing of nothing before it cannot vouch for the gap.
-      if (run.id.term != 0 && clip_before(run) > of_events_[run.event].begin &&
+      if (was_blind(run) && clip_before(run) > of_events_[run.event].begin &&
           std::ranges::count(list_.gaps, clip_before(run)) > 0)
         add_missing(run.event, clip_before(run), run.first - 1);
     } else if (holds(run.previous)) {

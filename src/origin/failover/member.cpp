@@ -251,7 +251,7 @@ Receipt Member::receipt(Instant now) const {
 
 // A partner or etcd would tell an acting origin of its successor.
 bool Member::has_the_newest(Instant now) const {
-  if (completeness_.lags() || may_trail_ ||
+  if (completeness_.incomplete() || may_trail_ ||
       find(now, [](const State& each) { return each.may_trail; }) != nullptr)
     return false;
   if (state().role == Role::kActing) {

@@ -94,10 +94,11 @@ void Seals::note_lacking(const View& view) {
     for (const auto& stretch : copier_.lacking_from(i++)) note_seen({last(stretch)}, state.highest_term);
     const Witness newest{state.stored.number, state.stored.born};
     if (!state.acts() && !copier_.is_level_with(view.now, i - 1)) note_seen(newest, state.term);
-    // The last word of a partner that has fallen silent shows how far its input had come.
+    // The last word of a partner that has stopped shows how far its input had come.
     auto& [number, since] = last_words_[partner.address];
     if (std::exchange(number, newest.number) != newest.number) since = view.now;
-    if (!partner.alive(view.now) && view.now - since >= kSilence && copier_.shelf().lacks(number))
+    if (!(partner.alive(view.now) && state.acts()) && view.now - since >= kSilence &&
+        copier_.shelf().lacks(number))
       copier_.note_term(about(NoteKind::kSeen, newest, state.term));
   }
   if (view.completeness.lags())
@@ -115,6 +116,10 @@ void Seals::watch_contact(const View& view) {
       at_time(NoteKind::kCutOff, revision_ ? *view.clock - (view.now - before) : shelf.stored().born);
   const bool has_forgotten =
       revision_ ? record.revision < *revision_ : record.term < shelf.stored_term() && shelf.inside_event();
+  // A holder that has not said where its event ended may have published all of it after its last write.
+  if (!revision_ && record.ended && record.ending == Ending::kSeen && !rank_.owns(record.term) &&
+      record.published.number <= record.ended_at)
+    copier_.note_term(at_time(NoteKind::kCutOff, *view.clock));
   revision_ = record.revision;
 
   const auto is_alive = [&](const Partner& each) { return each.alive(view.now); };

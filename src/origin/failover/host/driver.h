@@ -34,7 +34,6 @@ class Driver {
   void deliver(Instant now, Member& member);
   void dispatch(Instant now, Member& member);
   [[nodiscard]] Spares& spares() { return *spares_; }
-  Spares& kept_post() { return *spares_; }
   // What to wait for before deliver().
   [[nodiscard]] pollfd interest() const { return mailbox_.interest(); }
 

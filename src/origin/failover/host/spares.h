@@ -18,7 +18,6 @@ class Spares {
   // After the event's end. The first call seals this server's input.
   [[nodiscard]] bool may_leave(Instant now);
   [[nodiscard]] SpareCopier& copier() { return copier_; }
-  bool is_done(Instant now) { return may_leave(now); }
 
  private:
   struct News {
