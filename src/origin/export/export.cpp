@@ -147,8 +147,10 @@ class Export {
     if (const auto& broken = survey_.broken_sound(); !broken.empty())
       warn(fmt::format("sound that was cut short is left out, first at {} ({} in all)",
                        to_local_time(broken[0]), broken.size()));
-    if (picture_track() < std::ssize(survey_.tracks())) return {};
-    return fail("there is no video to export");
+    if (picture_track() < std::ssize(survey_.tracks()) && survey_.tracks()[picture_track()].stamped_units > 0)
+      return {};
+    return fail("there is no video to export{}",
+                is_rung_ ? "; leave out --out to get that rung on stdout" : "");
   }
 
   [[nodiscard]] int picture_track() const {
