@@ -11,7 +11,7 @@ Each row is one rule, with what showed the fault. "Simulated" seeds are those of
 | An exact splice was recorded as a guess. | Simulated: 720425 | Pictures that two takes have both published are no loop. |
 | A whole export failed where the encoder had restarted. | Real servers: 1 run by RTMP, again with the same seed | At a break, a seam takes the offset at which the two takes come nearest. |
 | The same, after a killed encoder had left tables before its last audio. | Real servers: 1 run by SRT | The break may lie up to 1.5 s behind the seam. |
-| Pictures were missing and out of order, and the export failed. A restarted encoder had reached one server with the very next timestamp. | Real servers: 1 run by RTMP | A pause ends a shot if the continuity counter skips, and not only if the timestamps do. |
+| Pictures were missing and out of order, and the export failed. A restarted encoder had reached one server with the very next timestamp. | Real servers: 1 run by RTMP | A pause ends a shot if the continuity counter skips, or if a new log begins there with tables. |
 | A short log of a ladder took the wrong video for the main one. | `PictureIndex.ARunThatEnds…` | It borrows the tables of its take, or of another log. |
 | Further rungs were cut where the main one was. | Found by reading | Each gets its own cut, by the code for audio. |
 

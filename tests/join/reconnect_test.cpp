@@ -39,6 +39,31 @@ TEST(AudioCut, KeepsTheLastAudioBeforeAReconnectionThoughItLiesBehindTheSeam) {
               essence_of(both, false).at(kSoundPid));
 }
 
+TEST(Reconnection, ATimestampThatHappensToGoOnJoinsNoTwoShows) {
+  const std::vector<Cut> before = cuts_of(by_rtmp(encode({}), 0));
+  const std::vector<Cut> after = cuts_of(by_rtmp(encode({.picture = "testsrc=s=160x90:r=25"}), 0), 9s);
+  for (const int stops : {125, 129}) {
+    std::vector<Cut> whole{before.begin(), before.begin() + stops};
+    std::vector<Cut> with_outage = whole;
+    whole.insert(whole.end(), after.begin(), after.end());
+    with_outage.insert(with_outage.end(), after.begin() + stops, after.end());
+    Cut& first = with_outage[stops];
+    first.media = join({tables(kRemuxedStreamId), first.media});
+    first.size = first.media.size();
+    Servers servers;
+    servers.act(with_outage);
+    if (stops % kGop == 0) {
+      servers.stand_by(whole);
+    } else {
+      servers.depose_after(stops);
+      servers.act(whole);
+    }
+    const Servers::Export result = servers.exported();
+    EXPECT_FALSE(result.named) << stops;
+    EXPECT_TRUE(essence_of(result.stream, false) == essence_of(bytes_of(whole), false)) << stops;
+  }
+}
+
 class Reconnect : public ::testing::TestWithParam<const char*> {};
 
 TEST_P(Reconnect, TheExportHasAllThatEitherServerGotAndNamesNothing) {

@@ -53,6 +53,13 @@ class Servers {
     published_.insert(published_.end(), run.begin(), run.end());
   }
 
+  // The only server that has acted was replaced after so many segments, and kept the rest as a spare.
+  void depose_after(int segments) {
+    spares_.emplace_back(published_.begin() + segments, published_.end());
+    published_.resize(segments);
+    for (Segment& cut : spares_.back()) cut.previous = 0;
+  }
+
   [[nodiscard]] const std::vector<Segment>& published() const { return published_; }
 
   [[nodiscard]] Export exported(joiner::Stamps stamps = joiner::Stamps::kAsRead) const {

@@ -200,7 +200,9 @@ std::vector<Shot> shots_of(std::span<const Picture> pictures) {
     const std::int64_t step = rest.size() > 1 ? rest[1].dts - rest[0].dts : 0;
     const auto last = std::ranges::adjacent_find(rest, [&](const Picture& one, const Picture& next) {
       const std::int64_t ticks = next.dts - one.dts;
-      return breaks(one, next) || (2 * ticks > 3 * step && next.born - one.born > duration_of(ticks) + 900ms);
+      // An encoder that has reconnected may happen to have the very next timestamp, but not the next counter.
+      const bool skips = 2 * ticks > 3 * step || one.damaged;
+      return breaks(one, next) || (skips && next.born - one.born > duration_of(ticks) + 900ms);
     });
     shots.emplace_back(rest.begin(), last == rest.end() ? last : last + 1);
   }
