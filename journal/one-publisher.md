@@ -1,4 +1,4 @@
-# One publisher under three drivers
+# One publisher for the program and the simulators
 
 ## The problem
 
@@ -24,4 +24,5 @@ The program's driver is now split by job into `OriginPort`, `OriginInput`, `Reco
 
 ## Not done
 
+The mesh simulator's port is written, and passes every other story. It is not merged while that test fails, so that simulator still has its own loop.
 `OriginOptions` still has its callbacks. The rules for winding the input down at an End are still in the program's driver, so the simulator has its own.
