@@ -47,6 +47,7 @@ Page::Page(Instant now, const Crypto& crypto, PageConfig config, const Seed& see
 void Page::handle_datagram(Instant now, const Datagram& datagram) {
   if (!is_tcp(datagram.bytes)) {
     if (tab_) tab_->handle_datagram(now, datagram);
+    if (tab_ && viewer_->store().last_verified() == now) tab_->note_coded(now);
     return;
   }
   client_.handle_packet(now, datagram);
@@ -55,6 +56,7 @@ void Page::handle_datagram(Instant now, const Datagram& datagram) {
 }
 
 void Page::handle_wakeup(Instant now) {
+  if (viewer_) backing_->set_edge_is_lost(tab_->edge_is_lost(now));
   if (viewer_) viewer_->set_backing(backing_->backing(now));
   if (tab_ && now >= tab_->next_wakeup()) tab_->handle_wakeup(now);
   if (stopped_) return;
@@ -214,6 +216,8 @@ void Page::steer_rung(Instant now) {
   stream_.reconnect(now);
 }
 
-bool Page::is_cut_off(Instant now) const { return !tab_ || now - tab_->heard() > kCutOff; }
+bool Page::is_cut_off(Instant now) const {
+  return !tab_ || now - tab_->heard() > kCutOff || tab_->edge_is_lost(now);
+}
 
 }  // namespace mixcast::lab::web

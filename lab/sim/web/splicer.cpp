@@ -20,6 +20,8 @@ constexpr Duration kSameMoment = 15ms;
 constexpr Duration kLongestSilence = 1100ms;
 constexpr Duration kOtherRungLead = 60ms;
 constexpr Duration kMeshPause = 200ms;
+constexpr std::size_t kLargeKeyframeBytes = 50'000;
+constexpr Duration kStartCushion = 200ms;
 constexpr Duration kLadderDelay = 2700ms;
 
 }  // namespace
@@ -123,7 +125,10 @@ Instant Splicer::due_at(Instant now, const Queued& next) {
   if (next.from_mesh && !goes_on(next))
     return last_ && edge_id_ < next.id() ? std::min(next.came, edge_came_) + kGapWait : now;
   if (next.from_mesh && following_) return now;
-  if (!last_) return next.born + std::min(fixed_delay_, kMostDelay) - kLongestLead;
+  const bool lacks_cushion = next.played.segment.size > kLargeKeyframeBytes &&
+                             queue_.rbegin()->second.born - next.born < kStartCushion;
+  const Instant cushioned = lacks_cushion ? next.came + kStartCushion : now;
+  if (!last_) return std::max(next.born + std::min(fixed_delay_, kMostDelay) - kLongestLead, cushioned);
   if (now - began_ < kHurry && delay_ > target(now) + kFarBehind &&
       now - queue_.rbegin()->second.born + kHurryCushion < target(now))
     delay_ = target(now);

@@ -55,6 +55,7 @@ void Tab::handle_wakeup(Instant now) {
   if (now < next_tick_) return;
   next_tick_ = now + kTick;
   switchboard_.tick(now);
+  edge_watch_.tick(now, viewer_, switchboard_);
   viewer_.set_reaches_browsers(switchboard_.reaches_browsers());
   for (auto next = connections_.begin(); next != connections_.end();) {
     auto& [id, connection] = *next++;

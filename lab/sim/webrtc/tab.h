@@ -5,6 +5,7 @@
 #include "lab/sim/webrtc/association.h"
 #include "protocol/mesh/viewer.h"
 #include "protocol/webrtc/switchboard.h"
+#include "viewer/wasm/edge_watch.h"
 
 namespace mixcast::lab::webrtc {
 
@@ -25,8 +26,11 @@ class Tab final : public Node, private browser::Connections {
   [[nodiscard]] bool finished() const override { return viewer_.finished(); }
 
   [[nodiscard]] std::size_t held_back(const Address& to) const { return switchboard_.held_back(to); }
+  // A simulated datagram lacks its media, so its size does not tell.
+  void note_coded(Instant now) { edge_watch_.note_datagram(now, kMaxDatagram); }
   // When a channel last opened or brought a message.
   [[nodiscard]] Instant heard() const { return heard_; }
+  [[nodiscard]] bool edge_is_lost(Instant now) const { return edge_watch_.is_lost(now); }
 
  private:
   using Id = browser::ConnectionId;
@@ -59,6 +63,7 @@ class Tab final : public Node, private browser::Connections {
 
   Viewer& viewer_;
   browser::Switchboard switchboard_;
+  EdgeWatch edge_watch_;
   std::map<Id, Connection> connections_;
   Outbox outbox_;
   Transmit sending_;  // What the viewer is handing over just now.
