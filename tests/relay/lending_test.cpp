@@ -9,9 +9,11 @@ namespace {
 class LendingTest : public testing::Test {
  protected:
   void update(double stream_viewers, double streams_kbps = 0) {
-    lending_.update(level_, {Rate::kbps(100'000), Rate::kbps(streams_kbps), stream_viewers}, loads_);
+    lending_.update(now_ += 1min, level_, {Rate::kbps(100'000), Rate::kbps(streams_kbps), stream_viewers},
+                    loads_);
   }
 
+  Instant now_;
   Level level_{.rungs = std::vector<Level::Terms>(3)};
   Lending::Loads loads_{{{}, {Rate::kbps(4000)}, {Rate::kbps(2000)}, {Rate::kbps(1000)}}};
   Lending lending_;

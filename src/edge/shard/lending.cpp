@@ -12,12 +12,15 @@ namespace {
 constexpr double kLasting = 0.6;
 // The lent rung rises only if it then takes no more than this, so a few leavers do not move all the others.
 constexpr double kLastingAfterRise = 0.45;
+constexpr Duration kBeforeRise = 20s;
+// While dependents change rungs, each counts twice.
+constexpr Duration kMoving = 15s;
 // Loans in the rungs above the lent one stop here.
 constexpr double kWithLoans = 0.72;
 
 }  // namespace
 
-void Lending::update(const Level& level, const Line& line, const Loads& loads) {
+void Lending::update(Instant now, const Level& level, const Line& line, const Loads& loads) {
   line_ = line;
   double dependents = line.stream_viewers;
   double roots_kbps = 0;
@@ -37,11 +40,18 @@ void Lending::update(const Level& level, const Line& line, const Loads& loads) {
     lowest = rung;
     if (!highest && left_at(rung, rung < lent_ ? kLastingAfterRise : kLasting) >= 0) highest = rung;
   }
-  if (std::exchange(lent_, highest.value_or(lowest)) != highest.value_or(lowest))
-    MIXCAST_TRACE("lending.changed", {"rung", lent_}, {"dependents", dependents});
+  const Rung fitting = highest.value_or(lowest);
+  if (fitting >= lent_) needed_ = now;
+  const bool is_gone = lent_ == kWholeStream || lent_ > level.rungs.size() || !level[lent_].live;
+  const bool falls = fitting > lent_ && (now - changed_ > kMoving || left_at(lent_, 1) < 0);
+  if (fitting != lent_ && (is_gone || falls || now - needed_ > kBeforeRise)) {
+    MIXCAST_TRACE("lending.changed", {"rung", fitting}, {"dependents", dependents});
+    if (loads[lent_].captives > 0) changed_ = now;
+    lent_ = fitting;
+  }
   committed_ = Rate::kbps(roots_kbps + (dependents - line.stream_viewers) * loads[lent_].stream.to_kbps());
   credit_ = Rate::kbps(std::max(left_at(lent_, kLasting), 0.0));
-  overdrawn_ = loans_kbps > credit_.to_kbps();
+  loans_ = Rate::kbps(loans_kbps);
   // In the lowest rung, a borrower cannot step down.
   room_ = left_at(lowest, tuning::kBookable) / loads[lowest].stream.to_kbps() - loads[lowest].loans;
 }

@@ -28,7 +28,7 @@ class Lending {
   };
   using Loads = std::array<Load, kMaxRungs + 1>;
 
-  void update(const Level& level, const Line& line, const Loads& loads);
+  void update(Instant now, const Level& level, const Line& line, const Loads& loads);
 
   [[nodiscard]] Rung lent_rung() const { return lent_; }
   // What roots and captive viewers take.
@@ -36,7 +36,8 @@ class Lending {
   // What can be lent for good.
   [[nodiscard]] Rate credit() const { return credit_; }
   // Whether the loans are more than that.
-  [[nodiscard]] bool overdrawn() const { return overdrawn_; }
+  [[nodiscard]] bool overdrawn() const { return loans_ > credit_; }
+  [[nodiscard]] Rate loans() const { return loans_; }
   // For how many more dependents the uplink has room, at the lowest rung.
   [[nodiscard]] double room() const { return room_; }
   // How many streams of that rung may be booked.
@@ -45,9 +46,11 @@ class Lending {
  private:
   Line line_;
   Rung lent_ = kWholeStream;
+  Instant needed_ = kLongAgo;  // When no higher rung last fitted.
+  Instant changed_ = kLongAgo;
   Rate committed_;
   Rate credit_;
-  bool overdrawn_ = false;
+  Rate loans_;
   double room_ = 0;
 };
 

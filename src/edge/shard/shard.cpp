@@ -26,7 +26,7 @@ void Shard::update(Instant now, const ShardConditions& conditions) {
   tracker_.set_wall_clock(now, conditions.wall_clock);
   if (conditions.event) {
     relay_.set_event(*conditions.event);
-    relay_.update_lending(conditions.streams, conditions.stream_viewers);
+    relay_.update_lending(now, conditions.streams, conditions.stream_viewers);
     tracker_.follow(now, *conditions.event);
     steer(now, conditions.event->level);
   }
@@ -41,15 +41,26 @@ void Shard::steer(Instant now, const Level& origins) {
     rungs.push_back(
         {terms.rate, relay_.lending().credit() * origins.share_of(kTopRung + rungs.size()), terms.live});
   Level level;
-  // Loans hide a shortage from the viewers, so they cannot report it.
-  LadderCensus census = tracker_.audience().ladder;
-  for (std::size_t i = 0; i < census.rungs.size() && relay_.lending().overdrawn(); ++i)
-    census.rungs[i].lacking += relay_.load(kTopRung + i).debtors;
-  if (!rungs.empty()) level = steering_.update(now, rungs, census);
+  if (!rungs.empty()) {
+    const AudienceSummary audience = tracker_.audience();
+    level = gate_.limit(now, steering_.update(now, rungs, corrected(now, audience.ladder)),
+                        {audience.ladder, audience.viewers, tracker_.stats().joins, relay_.lending().loans(),
+                         relay_.capacity()});
+  }
   level.ladder = origins.ladder;
   base_ = rungs.empty() ? kWholeStream : std::max(level.base(), relay_.lending().lent_rung());
   tracker_.set_lent_rung(relay_.lending().lent_rung());
   tracker_.set_level(std::move(level), rungs.empty() && relay_.has_one_quality());
+}
+
+// Viewers cannot report a shortage that loans hide. Nor is upload idle while the gate keeps them from
+// climbing.
+LadderCensus Shard::corrected(Instant now, LadderCensus census) const {
+  for (std::size_t i = 0; i < census.rungs.size(); ++i) {
+    if (relay_.lending().overdrawn()) census.rungs[i].lacking += relay_.load(kTopRung + i).debtors;
+    if (gate_.closed(now)) census.rungs[i].climbing = census.rungs[i].viewers;
+  }
+  return census;
 }
 
 void Shard::handle_datagram(Instant now, const Datagram& datagram) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "edge/shard/climb_gate.h"
 #include "edge/shard/shard_relay.h"
 #include "edge/tracker/tracker.h"
 #include "protocol/mesh/ladder/steering.h"
@@ -68,12 +69,14 @@ class Shard final : public Node {
 
  private:
   void steer(Instant now, const Level& origins);
+  [[nodiscard]] LadderCensus corrected(Instant now, LadderCensus census) const;
   [[nodiscard]] int room(Instant now, const ShardConditions& conditions);
 
   int max_viewers_;
   ShardRelay relay_;
   Tracker tracker_;
   Steering steering_;
+  ClimbGate gate_;
   Rung base_ = kWholeStream;
   std::deque<std::pair<Instant, std::uint64_t>> joins_;  // The tracker's count at the last few updates.
   Instant leave_at_ = kNever;

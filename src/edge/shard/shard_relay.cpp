@@ -87,9 +87,9 @@ void ShardRelay::set_event(const EventState& event) {
   add_rungs_up_to(event.level.ladder.size());
 }
 
-void ShardRelay::update_lending(Rate streams, double stream_viewers) {
+void ShardRelay::update_lending(Instant now, Rate streams, double stream_viewers) {
   streams_ = streams;
-  lending_.update(event_ ? event_->level : Level{}, {capacity(), streams, stream_viewers}, loads_);
+  lending_.update(now, event_ ? event_->level : Level{}, {capacity(), streams, stream_viewers}, loads_);
 }
 
 void ShardRelay::add_rungs_up_to(Rung last) {

@@ -38,7 +38,7 @@ class ShardRelay {
 
   void set_event(const EventState& event);
   // With what the HTTP stream takes of the uplink, and for how many who stay there.
-  void update_lending(Rate streams, double stream_viewers);
+  void update_lending(Instant now, Rate streams, double stream_viewers);
   void add(Instant now, const Body& body, const std::optional<Signature>& seal);
   // Its receivers are told to go, and are served for a moment longer.
   void retire();

@@ -109,9 +109,15 @@ std::optional<Address> Tracker::backup_for(const Member& member) const {
   return std::ranges::max(elsewhere_, {}, [&](const Address& shard) { return Random{hash(shard)}.next(); });
 }
 
+// A joiner begins in the rung of its HTTP stream, in which the edge could carry it.
 Level Tracker::level_for(const Request& request) const {
+  const Rung watched = request.presence.ladder.watched;
+  const bool may_climb =
+      !request.presence.waiting && !level_.rungs.empty() && level_[level_.base()].admitted > 0;
+  const bool depends =
+      request.reach == Reach::kSymmetric || watched == kWholeStream || (watched >= lent_rung_ && !may_climb);
   Level level = level_;
-  for (std::size_t i = 0; i < level.rungs.size() && request.reach == Reach::kSymmetric; ++i) {
+  for (std::size_t i = 0; i < level.rungs.size() && depends; ++i) {
     if (kTopRung + i < lent_rung_) level.rungs[i].price = Level::kUnaffordable;
   }
   return level;
