@@ -58,6 +58,8 @@ test("viewers and HTTP streams at an edge get any rung, and change it without a 
       await Promise.all(urls.map((url, i) => changeRung(show, url, streams[i], `rung=${rung}`)));
       await until(`all play ${rung}`, () => [zapper.of("played"), ...streams.map(({ segments }) => segments)].every((all) => all.at(-1).rung === rung));
     }
+    // It begins at the base rung, which depends on the first, rough measurement of the rates.
+    await until("the small screen has its best rung", () => screen.of("played").at(-1).rung === "medium");
     assert.equal((await fetch(`${edge.url}net/${show.link.slice(-64)}/3/start`)).status, 200);
 
     await show.endEvent();
@@ -68,5 +70,5 @@ test("viewers and HTTP streams at an edge get any rung, and change it without a 
       assert.deepEqual(rungsOf(stream.segments, origin), ["small", "large", "medium"]);
     }
     assert.deepEqual(rungsOf(playedBy(zapper), origin), ["small", "large", "medium"]);
-    assert.deepEqual(rungsOf(playedBy(screen), origin), ["medium"]);
+    assert.ok(!rungsOf(playedBy(screen), origin).includes("large"));
   }));

@@ -22,9 +22,9 @@ export async function startEdge(show, name, ...flags) {
 
 export function startViewer(show, name, ...flags) {
   const record = recordEvents(show, name);
-  const [tracker, channel] = show.link.split("/").slice(2);
+  const [trackers, channel] = show.link.split("/").slice(2);
   record.output = join(show.folder, `${name}.ts`);
-  record.program = show.mixcast("view", "--channel", channel, "--tracker", tracker, "--listen", `${show.newHost()}:7000`, "--output", record.output, "--events", record.path, ...flags);
+  record.program = show.mixcast("view", "--channel", channel, ...trackers.split(",").flatMap((tracker) => ["--tracker", tracker]), "--listen", `${show.newHost()}:7000`, "--output", record.output, "--events", record.path, ...flags);
   return record;
 }
 
