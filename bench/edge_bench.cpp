@@ -80,8 +80,8 @@ class Servers {
     return pids_.emplace_back(
         lab::spawn({kProgram, "edge", fmt::format("mixcast://{}/{}", tracker().to_string(), channel_),
                     "--credential", line.substr(0, line.find('\n')), "--upload-kbps", "40000000", "--listen",
-                    edge().to_string(), "--web", edge().to_string(), "--web-cert", scratch_ / "tls.crt",
-                    "--web-key", scratch_ / "tls.key"},
+                    edge().to_string(), "--web", edge().to_string(), "--metrics", at(9100).to_string(),
+                    "--web-cert", scratch_ / "tls.crt", "--web-key", scratch_ / "tls.key"},
                    {})
             .value());
   }
@@ -177,7 +177,11 @@ void run(const Crowd& crowd) {
       "used {:.2f} cores, and the clients {:.2f} of {}\n",
       crowd.cores, crowd.phones, crowd.streams, admitted, served, used[0] / to_seconds(kMeasured),
       used[1] / to_seconds(kMeasured), threads);
-  MIXCAST_CHECK(served > 0);
+  std::erase_if(tallies, [](const Tally& each) { return each.before == 0; });
+  MIXCAST_CHECK(!tallies.empty());
+  std::ranges::sort(tallies, {}, &Tally::measured);
+  fmt::print("of the segments that were due, the worst played {:.0f}% and the median {:.0f}%\n",
+             100 * tallies.front().measured / due, 100 * tallies[tallies.size() / 2].measured / due);
 }
 
 }  // namespace

@@ -4,7 +4,7 @@ import { test } from "node:test";
 
 import { flowing, startEdge, startShow, startViewer } from "./edges.mjs";
 import { Show, sleep, until } from "./harness.mjs";
-import { assertPromisesTo, recordEvents } from "./promises.mjs";
+import { assertPromisesTo } from "./promises.mjs";
 
 const DELAY_MS = 4000;
 

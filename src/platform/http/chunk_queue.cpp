@@ -6,6 +6,7 @@ namespace mixcast::http {
 namespace {
 
 constexpr std::size_t kMaxQueuedChunks = 1024;
+constexpr std::size_t kLongWrite = 32'768;
 
 }  // namespace
 
@@ -17,11 +18,6 @@ asio::awaitable<std::shared_ptr<const Bytes>> ChunkQueue::take() {
     co_await connection->sleep_until(steady_now() + 1s);
   }
   co_return nullptr;
-}
-
-std::size_t ChunkQueue::size() {
-  const std::scoped_lock lock{mutex_};
-  return chunks_.size();
 }
 
 void ChunkQueue::add(Chunk chunk) {
@@ -42,6 +38,13 @@ std::optional<ChunkQueue::Chunk> ChunkQueue::pop() {
   if (chunks_.empty()) return std::nullopt;
   Chunk chunk = std::move(chunks_.front());
   chunks_.pop_front();
+  // A thread that is behind makes fewer and longer writes, and so catches up.
+  std::shared_ptr<Bytes> joined;
+  for (; chunk.bytes && chunk.bytes->size() < kLongWrite && !chunks_.empty() && chunks_.front().bytes;
+       chunks_.pop_front()) {
+    if (!joined) chunk.bytes = joined = std::make_shared<Bytes>(*chunk.bytes);
+    joined->insert(joined->end(), chunks_.front().bytes->begin(), chunks_.front().bytes->end());
+  }
   return chunk;
 }
 

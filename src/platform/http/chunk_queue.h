@@ -23,7 +23,6 @@ class ChunkQueue final : public Stream {
 
   // For the connection's own thread. Null after the last, or if the client has left or is too late.
   asio::awaitable<std::shared_ptr<const Bytes>> take();
-  [[nodiscard]] std::size_t size();
 
  private:
   struct Chunk {

@@ -2,6 +2,7 @@
 
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/detached.hpp>
+#include <fstream>
 
 #include "platform/http/chunk_queue.h"
 #include "platform/http/guard.h"
@@ -11,6 +12,9 @@ namespace {
 
 // Each takes up to a millisecond.
 constexpr double kTlsHandshakesPerSecond = 500;
+// On a thread that is busier than this, handshakes give way to streams, down to the least rate.
+constexpr double kMostBusy = 0.9;
+constexpr double kFewestHandshakesPerSecond = 25;
 constexpr std::size_t kTlsHandshakeBytes = 5000;  // With a chain of certificates.
 constexpr Duration kRequestLimit = 5s;
 constexpr Duration kResponseLimit = 20s;
@@ -59,7 +63,10 @@ asio::awaitable<std::optional<RequestHead>> read_head(Connection& connection, st
 }  // namespace
 
 Worker::Worker(Service& service, int max_connections)
-    : service_(service), places_(max_connections), tls_handshakes_(kTlsHandshakesPerSecond) {
+    : service_(service),
+      places_(max_connections),
+      handshake_rate_(kTlsHandshakesPerSecond),
+      tls_handshakes_(kTlsHandshakesPerSecond) {
   sweep();
 }
 
@@ -101,11 +108,20 @@ void Worker::sweep() {
 void Worker::measure_cpu() {
   timespec clock{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &clock);
-  const Duration cpu_time = clock.tv_sec * 1s + clock.tv_nsec / 1000 * 1us;
+  // Waiting for a core counts too, since other threads share it.
+  std::int64_t ran_ns = 0;
+  std::int64_t waited_ns = 0;
+  std::ifstream{"/proc/thread-self/schedstat"} >> ran_ns >> waited_ns;
+  const Duration cpu_time = clock.tv_sec * 1s + (clock.tv_nsec + waited_ns) / 1000 * 1us;
   const Instant now = steady_now();
   const double elapsed = to_seconds(now - std::exchange(swept_, now));
   const double used = to_seconds(cpu_time - std::exchange(cpu_time_, cpu_time));
   busy_ = busy_ + (used - busy_ * elapsed) / std::max(elapsed, 1.0);
+  const bool crowds_streams =
+      used > kMostBusy * elapsed && std::ranges::any_of(connections_, &Connection::is_lasting);
+  handshake_rate_ = std::clamp(handshake_rate_ * (crowds_streams ? 0.5 : 1.1), kFewestHandshakesPerSecond,
+                               kTlsHandshakesPerSecond);
+  tls_handshakes_.set_rate(handshake_rate_);
 }
 
 // Any error is thrown, and closes the connection.

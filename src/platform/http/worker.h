@@ -50,6 +50,7 @@ class Worker {
   std::set<Connection*> connections_;
   std::set<Connection*> held_;  // Their requests wait for a better answer.
   Pacer pacer_;
+  double handshake_rate_;
   FairRate tls_handshakes_;
   std::atomic<std::uint64_t> bytes_sent_ = 0;
   std::atomic<double> busy_ = 0;
