@@ -2,7 +2,6 @@
 
 #include "edge/revocations.h"
 #include "edge/run_tracker.h"
-#include "origin/web_side.h"
 
 namespace mixcast {
 namespace {
@@ -35,8 +34,8 @@ OriginPort::OriginPort(Origin& origin, const OriginOptions& options, const Origi
 }
 
 void OriginPort::take_visits() {
-  if (options_.tunnels == nullptr) return;
-  for (const Address& visitor : options_.tunnels->take_visits()) budget_->note_visit(visitor);
+  if (!options_.take_visits) return;
+  for (const Address& visitor : options_.take_visits()) budget_->note_visit(visitor);
 }
 
 void OriginPort::review(Instant now, EventTime wall_clock, const OriginStats& stats) {
@@ -45,7 +44,7 @@ void OriginPort::review(Instant now, EventTime wall_clock, const OriginStats& st
   if (!shared_port_) return;
   tracker()->set_wall_clock(now, wall_clock);
   if (options_.on_own_tracker) options_.on_own_tracker(*tracker());
-  if (options_.tunnels != nullptr) origin_.set_aside(options_.tunnels->rate());
+  if (options_.web_rate) origin_.set_aside(options_.web_rate());
 }
 
 void OriginPort::follow_revocations() {

@@ -11,8 +11,6 @@
 
 namespace mixcast {
 
-struct WebSide;
-
 // Why input that has come may not be published yet.
 struct InputWait {
   Duration storing{};  // How long the disk takes for a commit, now.
@@ -31,8 +29,10 @@ struct OriginOptions {
   Path events;                      // Empty is nowhere.
   // Runs a tracker too, on the same port. This is that port as viewers reach it.
   std::optional<Address> own_tracker;
-  const WebSide* tunnels = nullptr;
-  std::function<void(bool full)> on_tunnels;
+  // Optional, for a web server on the same uplink: who has come to its page, and what its lasting streams
+  // take.
+  std::function<std::vector<Address>()> take_visits;
+  std::function<Rate()> web_rate;
   standby::Config standby;  // Without partners it is the only origin.
   // Optional. They are called on the loop's thread, and must not block.
   std::function<void()> on_started;

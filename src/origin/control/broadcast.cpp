@@ -21,7 +21,7 @@ std::int64_t kbps(Rate rate) { return rate.bits_per_second / 1000; }
 const Verdict kEnded{"ended", "Ended", {}, "the event has ended"};
 constexpr const char* kNotEnded =
     "the event is NOT ended: viewers wait for this command to run again. To end it, use the control room";
-constexpr const char* kTunnelsFull =
+constexpr const char* kStreamsFull =
     "this uplink has no room for another browser whose network blocks UDP. A relay has: see --fallback";
 constexpr std::string_view kPlainPageWarning =
     "the watch page is served without TLS: whoever is on a fan's path can change the page, show other video "
@@ -52,8 +52,8 @@ class Director {
     origin.input = intake_.fd();
     origin.input_opened = intake_.opened();
     origin.on_started = [&] { hand_out(handouts, origin.data); };
-    origin.tunnels = &page_.connect_mail();
-    origin.on_tunnels = [&](bool full) { note_tunnels(full); };
+    origin.take_visits = [&] { return page_.take_visits(); };
+    origin.web_rate = [&] { return page_.stream_stats().lasting_rate; };
     origin.on_published = [&](const Segment& segment) {
       stocktaker_.note(host_now(), segment);
       room_.preview(segment);
@@ -139,12 +139,6 @@ class Director {
                        told.error()));
   }
 
-  void note_tunnels(bool full) {
-    tunnels_full_ = full;
-    if (full && options_.page.fallbacks.empty() && !std::exchange(told_of_tunnels_, true))
-      tell(false, kTunnelsFull);
-  }
-
   void tend_input() {
     const auto news = intake_.tend();
     if (!news) {
@@ -155,7 +149,11 @@ class Director {
   }
 
   void take_stock(Instant now, const OriginStats& stats) {
-    Stocktaker::Stock stock = stocktaker_.take(now, stats, *tracker_, page_.http_viewers());
+    const StreamSite::Stats streams = page_.stream_stats();
+    if (streams.confined_refusals > 0 && options_.page.fallbacks.empty() &&
+        !std::exchange(told_of_streams_, true))
+      tell(false, kStreamsFull);
+    Stocktaker::Stock stock = stocktaker_.take(now, stats, *tracker_, streams.viewers);
     page_.set_event(tracker_->event_state(now));
     const Verdict verdict = weigh(stock);
     for (const Judge::News& news : judge_.take_news()) news.bad ? warn(news.text) : tell(false, news.text);
@@ -165,7 +163,6 @@ class Director {
            fmt::format("a relay has {}, which makes {}", relays_ < before ? "gone" : "joined", relays_));
     page_.update({.viewers = stock.sample.viewers,
                   .on_air = stock.has_input,
-                  .tunnels_full = tunnels_full_,
                   .closing = ended_,
                   .edges = urls_of(tracker_->edges().neighbors_of(now, ""))});
     page_.share_uplink(options_.config.uplink, Rate::kbps(stock.sample.origin_kbps), options_.uplink_assumed);
@@ -175,7 +172,7 @@ class Director {
                                     .audience = stats.audience.value_or(tracker_->audience()),
                                     .edges = tracker_->edges().reports(),
                                     .origin_mesh = Rate::kbps(stock.sample.origin_kbps),
-                                    .origin_http_viewers = page_.http_viewers(),
+                                    .origin_http_viewers = page_.stream_stats().viewers,
                                     .input = Rate::kbps(stock.sample.stream_kbps)};
     room_.update(distribution);
     stock.vitals.add({distribution.metrics()});
@@ -219,8 +216,7 @@ class Director {
   std::int64_t disk_free_mb_ = 0;
   Instant end_due_ = kNever;
   bool ended_ = false;
-  bool tunnels_full_ = false;
-  bool told_of_tunnels_ = false;
+  bool told_of_streams_ = false;
   const Tracker* tracker_ = nullptr;
   std::optional<Tracker> kept_tracker_;  // Once the origin has finished.
   Result<> outcome_;

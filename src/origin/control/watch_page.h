@@ -2,7 +2,6 @@
 
 #include "edge/http/stream_site.h"
 #include "host/event_link.h"
-#include "origin/web_side.h"
 #include "platform/http/server.h"
 #include "platform/os/system.h"
 
@@ -29,7 +28,6 @@ class WatchPage {
   struct News {
     std::int64_t viewers = 0;
     bool on_air = false;
-    bool tunnels_full = false;
     bool closing = false;  // The event has ended, but viewers are still playing its last seconds.
     bool ended = false;
     bool next_is_on = false;         // Since then, at another server.
@@ -42,11 +40,6 @@ class WatchPage {
 
   // Who has asked for event.json since the last call.
   [[nodiscard]] std::vector<Address> take_visits();
-  // For the origin's loop, which must end before this object moves or goes.
-  [[nodiscard]] const WebSide& connect_mail() {
-    return side_ = {[this] { return take_visits(); }, [this] { return stream_stats().lasting_rate; }};
-  }
-  [[nodiscard]] int http_viewers() const { return stream_stats().viewers; }
   void update(const News& news);
   void set_event(const std::optional<EventState>& event);
   void add(const Body& body);
@@ -65,7 +58,6 @@ class WatchPage {
   std::shared_ptr<Site> site_;
   http::Server server_;
   std::string link_;
-  WebSide side_;
 };
 
 }  // namespace mixcast
