@@ -147,7 +147,7 @@ wire::Offer Supplier::offer(Instant now, const Neighbor& to) const {
   wire::Offer offer{
       .stream_rate = store_.stream_rate(), .interval = store_.interval(), .decode_age = store_.decode_age()};
   if (capacity_ == Rate{}) return offer;
-  offer.packet_time = capacity_.time_for(kPacketBytes);
+  offer.packet_time = std::max<Duration>(capacity_.time_for(kPacketBytes), 1us);  // Zero means no uplink.
   const double load = std::min((booked() + 1) / std::max(lanes(), 1.0), 1.0);
   const Duration forwarding = offer.packet_time + from_ms(to_ms(kLoadPenalty) * load);
   const bool open = policy_.offers_places() && neighbors_.seats().available(now, to.id, seat_use(to));
