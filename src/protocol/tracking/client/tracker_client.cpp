@@ -74,8 +74,11 @@ void TrackerClient::keep_to_one_tracker(Instant now) {
 }
 
 void TrackerClient::set_presence(const Presence& presence) {
-  const bool began = presence.receiving && !presence_.receiving;
-  const bool changed = presence.receiving != presence_.receiving || presence.shed != presence_.shed ||
+  // A browser's next heartbeat is so far off that the control room would warn of a viewer without a picture.
+  const bool plays = reaches_browsers_.has_value() && presence_.waiting && !presence.waiting;
+  const bool began = plays || (presence.receiving && !presence_.receiving);
+  const bool changed = plays || presence.receiving != presence_.receiving ||
+                       presence.shed != presence_.shed ||
                        presence.ladder.watched != presence_.ladder.watched ||
                        (presence.spare_lanes > 0) != (presence_.spare_lanes > 0);
   presence_.http_viewers = std::exchange(presence_, presence).http_viewers;
