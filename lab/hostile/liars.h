@@ -20,6 +20,9 @@ class Boaster : public Liar {
  public:
   using Liar::amend;
   bool amend(Instant now, PeerId to, wire::Status& status) override;
+  void amend(Presence& presence) override {
+    if (presence.ladder.watched != kWholeStream) presence.upload_capacity = Rate::kbps(100'000);
+  }
 };
 
 // A boaster that places its orders and then sends only empty datagrams, so that no later status can cost it a

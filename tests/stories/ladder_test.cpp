@@ -64,6 +64,24 @@ TEST(Ladder, AViewerStepsDownWhenItsDownlinkNarrowsAndClimbsBack) {
   EXPECT_LT(mesh.figure("step_up_p50_ms"), 30'000);
 }
 
+TEST(Ladder, ViewersWhoLieAboutTheirUplinksDoNotUpsetWhatOthersEarn) {
+  Mesh mesh = with_ladder(R"(audience.class = [
+      {name = "honest", share = 0.87, upload_kbps = [2000, 3500]},
+      {name = "boaster", share = 0.13, behavior = "boaster"}])",
+                          60s, 60);
+  EXPECT_TRUE(mesh.kept_promises());
+  EXPECT_LE(mesh.figure("inversion_share"), 0.05);
+}
+
+TEST(Ladder, ADownlinkThatCannotCarryTwoRungsAtOnceStillClimbs) {
+  Mesh mesh = with_ladder(R"(stream.keyframe_interval_s = 4
+      audience.class = [{upload_kbps = [6000, 9000], download_kbps = [3700, 3900]}])",
+                          70s, 12);
+  EXPECT_TRUE(mesh.kept_promises());
+  EXPECT_EQ(mesh.figure("missed"), 0);
+  EXPECT_GT(share_of(mesh, "home", "720p"), 0.7);
+}
+
 TEST(Ladder, WorksWithTicketsAndThroughARestartOfTheOrigin) {
   Mesh mesh = with_ladder(R"(origin.tickets = true
       event = [{at_s = 12, action = "origin_restart", for_s = [3, 3], disk = "empty"}])",

@@ -7,6 +7,11 @@ namespace {
 
 constexpr Rate kHighestBelievedUpload = Rate::kbps(100'000);
 constexpr Rate kHighestBelievedRelay = Rate::kbps(10'000'000);
+
+Rate credible_upload(const Presence& presence) {
+  return std::min(presence.upload_capacity, presence.ladder.credible.value_or(presence.upload_capacity));
+}
+
 // A viewer's seats let it give little more than this, however fast its line is.
 constexpr Rate kMostUseful = Rate::kbps(20'000);
 
@@ -25,8 +30,11 @@ void Census::count(const Presence& presence, int sign) {
   if (presence.relay || presence.shed) return;
   receiving_viewers_ += sign;
   ages_[std::min(presence.decode_age, kOldestAge) / kAgeStep] += sign;
-  uploads_[std::min<std::int64_t>(presence.upload_capacity.to_kbps() / kUploadStepKbps, kUploadSteps)] +=
-      sign;
+  const auto step = [](Rate rate) {
+    return std::min<std::int64_t>(rate.to_kbps() / kUploadStepKbps, kUploadSteps);
+  };
+  uploads_[step(presence.upload_capacity)] += sign;
+  credible_uploads_[step(credible_upload(presence))] += sign;
 }
 
 AudienceSummary Census::summary(int viewers, int relays) const {
@@ -45,7 +53,7 @@ AudienceSummary Census::summary(int viewers, int relays) const {
 void Census::count_in_ladder(const Presence& presence, int sign) {
   const RungPresence& place = presence.ladder;
   const Rate uplink =
-      std::min(presence.upload_capacity, presence.relay ? kHighestBelievedUpload : kMostUseful);
+      std::min(credible_upload(presence), presence.relay ? kHighestBelievedUpload : kMostUseful);
   const double share = place.carried > place.watched ? kCarriedShare : kLaneCarriedShare;
   const Rate lent = place.carried != kWholeStream ? uplink * share : Rate{};
   RungCensus& watched = rungs_[place.watched];
@@ -65,7 +73,7 @@ LadderCensus Census::ladder() const {
   while (census.rungs.back().viewers + census.rungs.back().carriers == 0) census.rungs.pop_back();
   for (int step = 0; step <= LadderCensus::kSteps; ++step)
     census.uplinks[step] =
-        Rate::kbps(percentile(uploads_, 1.0 * step / LadderCensus::kSteps) * kUploadStepKbps);
+        Rate::kbps(percentile(credible_uploads_, 1.0 * step / LadderCensus::kSteps) * kUploadStepKbps);
   return census;
 }
 

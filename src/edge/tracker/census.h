@@ -20,6 +20,10 @@ class Census {
   [[nodiscard]] int receiving() const { return receiving_; }
   [[nodiscard]] int size(Rung rung) const { return sizes_[rung]; }
   [[nodiscard]] int receiving(Rung rung) const { return receiving_in_[rung]; }
+  // Of the uplinks that viewers claim. No minority of liars moves it far.
+  [[nodiscard]] Rate upper_quartile() const {
+    return Rate::kbps(percentile(uploads_, 0.75) * kUploadStepKbps);
+  }
   [[nodiscard]] AudienceSummary summary(int viewers, int relays) const;
 
  private:
@@ -39,6 +43,7 @@ class Census {
   int receiving_viewers_ = 0;
   std::array<int, kOldestAge / kAgeStep + 1> ages_{};
   std::array<int, kUploadSteps + 1> uploads_{};
+  std::array<int, kUploadSteps + 1> credible_uploads_{};
   Rate capacity_;
   Rate used_;
   // By rung.

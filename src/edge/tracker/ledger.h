@@ -53,6 +53,8 @@ class Ledger {
   // Looks at a share of the accounts, in turn, and closes those that nobody mentions any more.
   void sweep(Instant now, double share);
 
+  // The lanes that others say they get from it.
+  [[nodiscard]] int given(Instant now, PeerId peer) const { return verdict(now, peer, {}, {}).given; }
   [[nodiscard]] std::size_t size() const { return accounts_.size(); }
 
  private:

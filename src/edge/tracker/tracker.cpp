@@ -124,6 +124,7 @@ void Tracker::handle_wakeup(Instant now) {
   desk_.sweep(now, 0.01);
   seats_.sweep(now, 0.002);
   edges_.sweep(now);
+  if (!level_.rungs.empty()) usual_claim_ = roster_.census().upper_quartile();
   ledger_.sweep(now, to_seconds(kSweepInterval) / to_seconds(kLedgerRound));
   for (auto& [rung, ledger] : rung_ledgers_)
     ledger.sweep(now, to_seconds(kSweepInterval) / to_seconds(kLedgerRound));
@@ -273,7 +274,23 @@ void Tracker::handle_copy(Instant now, const Address& sibling, const Copy& copy)
   if (copy.request->leaving) return dismiss(now, from);
   if (copy.seat) desk_.note_taken(now, *copy.seat, {from, copy.request->id}, copy.heartbeat);
   if (!roster_.find(from) && !has_room_for(from)) return;
-  count_report(roster_.hear(now, from, *copy.request, copy.heartbeat, sibling).presence);
+  count_report(roster_.hear(now, from, checked(now, *copy.request), copy.heartbeat, sibling).presence);
+}
+
+// The level rests on the audience's uplinks. So one that is said to be unusually fast counts only as far as
+// the ledgers show that it gives. It is seldom more than a third booked while the base rung is still low.
+Request Tracker::checked(Instant now, Request request) {
+  RungPresence& place = request.presence.ladder;
+  if (level_.rungs.empty()) return request;
+
+  double given_kbps = 0;
+  for (const Rung rung : {place.watched, place.carried}) {
+    if (rung != kWholeStream && rung <= level_.rungs.size())
+      given_kbps += ledger_of(rung).given(now, request.id) * level_[rung].rate.to_kbps() / kLanes;
+  }
+  place.credible =
+      Rate::kbps(std::max(usual_claim_, level_[level_.base()].rate * 2).to_kbps() + 3 * given_kbps);
+  return request;
 }
 
 void Tracker::count_report(const Presence& report) {
@@ -334,7 +351,7 @@ void Tracker::serve_member(Instant now, const Address& from, const Request& requ
     ++stats_.joins;
     room_ = std::max(room_ - 1, 0);
   }
-  Member& member = roster_.hear(now, from, request, reply.heartbeat);
+  Member& member = roster_.hear(now, from, checked(now, request), reply.heartbeat);
   reply.net_closed = member.presence.net_rate == Rate{} && request.presence.net_rate > Rate{};
   reply.wait = from.browser ? load_.browser_gap(now) : load_.gap_between_asks(now);
   // It is sent to open hosts, which costs us no calls.

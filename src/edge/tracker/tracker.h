@@ -142,6 +142,7 @@ class Tracker final : public Node {
   [[nodiscard]] tracking::Refusal check_ticket(Instant now, const Address& from, const Request& request,
                                                Reply& reply);
   void release_seat(Instant now, const Address& member);
+  [[nodiscard]] tracking::Request checked(Instant now, tracking::Request request);
   void count_report(const Presence& report);
   void dismiss(Instant now, const Address& member);
   void tell_siblings(Instant now, tracking::Copy copy);
@@ -182,6 +183,7 @@ class Tracker final : public Node {
   tracking::Ledger ledger_;
   std::map<Rung, tracking::Ledger> rung_ledgers_;
   Level level_;
+  Rate usual_claim_;  // Of an uplink, in a ladder.
   Rung lent_rung_ = kWholeStream;
   bool one_quality_ = false;  // The origin has published without a ladder.
   tracking::Outbox outbox_;

@@ -16,8 +16,9 @@ tracking::Sources sources_of(Instant now, const Lanes& lanes, const Neighborhood
 
 }  // namespace
 
-Reporter::Reporter(Instant now, const Playback& playback, TrackerClient& trackers, bool relay)
-    : playback_(playback), trackers_(trackers), relay_(relay), reported_(now) {}
+Reporter::Reporter(Instant now, const Playback& playback, TrackerClient& trackers, bool relay,
+                   Conduct* conduct)
+    : playback_(playback), trackers_(trackers), relay_(relay), conduct_(conduct), reported_(now) {}
 
 void Reporter::state(Instant now, Swarm& swarm) {
   Exchange& exchange = swarm.exchange();
@@ -39,18 +40,20 @@ void Reporter::tick(Instant now, const Switcher& swarms, bool shed, Rate net_rat
   const bool receiving = store.flowing(now) || now - store.last_verified() < 1s;
   if (now - reported_ < (playback_.playing() ? 500ms : 100ms)) return;
   const auto sent = static_cast<std::int64_t>(exchange.counters().bytes_sent - reported_bytes_);
-  trackers_.set_presence({.receiving = receiving,
-                          .spare_lanes = exchange.supplier().free_places(),
-                          .upload_capacity = exchange.uplink().capacity(),
-                          .upload_used = Rate::of(sent, now - reported_),
-                          .decode_age = store.decode_age(),
-                          .on_time_share = playback_.on_time_share(),
-                          .waiting = !playback_.playing(),
-                          .relay = relay_,
-                          .shed = shed,
-                          .play_age = playback_.delay(),
-                          .net_rate = net_rate,
-                          .ladder = swarms.presence()});
+  Presence presence{.receiving = receiving,
+                    .spare_lanes = exchange.supplier().free_places(),
+                    .upload_capacity = exchange.uplink().capacity(),
+                    .upload_used = Rate::of(sent, now - reported_),
+                    .decode_age = store.decode_age(),
+                    .on_time_share = playback_.on_time_share(),
+                    .waiting = !playback_.playing(),
+                    .relay = relay_,
+                    .shed = shed,
+                    .play_age = playback_.delay(),
+                    .net_rate = net_rate,
+                    .ladder = swarms.presence()};
+  if (conduct_ != nullptr) conduct_->amend(presence);
+  trackers_.set_presence(presence);
   reported_ = now;
   reported_bytes_ = exchange.counters().bytes_sent;
 }

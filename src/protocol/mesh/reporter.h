@@ -7,7 +7,7 @@ namespace mixcast {
 // What a viewer tells the trackers: how it fares, where its lanes come from, and whom it serves.
 class Reporter {
  public:
-  Reporter(Instant now, const Playback& playback, TrackerClient& trackers, bool relay);
+  Reporter(Instant now, const Playback& playback, TrackerClient& trackers, bool relay, Conduct* conduct);
 
   void tick(Instant now, const Switcher& swarms, bool shed, Rate net_rate);
 
@@ -17,6 +17,7 @@ class Reporter {
   const Playback& playback_;
   TrackerClient& trackers_;
   bool relay_;
+  Conduct* conduct_;  // May be null.
   Instant reported_;
   std::uint64_t reported_bytes_ = 0;
 };

@@ -40,7 +40,7 @@ Viewer::Viewer(Instant now, const Crypto& crypto, ViewerConfig config, const See
       swarms_(host_, *this, std::move(config.rung), config.all_rungs),
       playback_(now - config.startup, store(), events_),
       joiner_(now, store(), neighbors().all(), playback_, exchange().in_browser()),
-      reporter_(now, playback_, trackers_, config.relay_uplink.has_value()),
+      reporter_(now, playback_, trackers_, config.relay_uplink.has_value(), host_.exchange.conduct.get()),
       on_verified_(std::move(config.on_verified)),
       next_tick_(now) {
   playback_.set_least_delay(config.least_delay);

@@ -10,11 +10,12 @@ namespace mixcast {
 // What a viewer reports about its place in a ladder.
 struct RungPresence {
   Rung watched = kWholeStream;
-  Rung carried = kWholeStream;  // A rung that it passes on without watching it, if any.
-  Rung ceiling = kWholeStream;  // The highest that its screen, its downlink and its person's wish allow.
-  bool lacking = false;         // One of its lanes has no supplier, and is sold out.
-  bool climbing = false;        // It wants a higher rung, and the level allows that.
-  bool measured = false;        // Its uplink is known, though that may be zero.
+  Rung carried = kWholeStream;   // A rung that it passes on without watching it, if any.
+  Rung ceiling = kWholeStream;   // The highest that its screen, its downlink and its person's wish allow.
+  bool lacking = false;          // One of its lanes has no supplier, and is sold out.
+  bool climbing = false;         // It wants a higher rung, and the level allows that.
+  bool measured = false;         // Its uplink is known, though that may be zero.
+  std::optional<Rate> credible;  // The most that a tracker believes of that uplink. Not sent.
 };
 
 // The part of its uplink that a carrier lends to a whole lower rung, and to lanes of a higher one.

@@ -11,7 +11,7 @@ namespace {
 // A downlink needs this many times a rung's rate, for headers, keyframes and repairs. A viewer that has no
 // trouble stays with less, and below the last share it cannot even play on to the next switch point.
 constexpr double kMargin = 1.4;
-constexpr double kMarginToStay = 1.15;
+constexpr double kMarginToStay = 1.3;
 constexpr double kMarginToFinish = 0.9;
 // A short buffer loses part of every burst, and then part of its repairs.
 constexpr double kMarginOfShortBuffer = 1.5;

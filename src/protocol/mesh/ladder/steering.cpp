@@ -205,13 +205,18 @@ double Steering::admitted(std::size_t rung, double places, const Audience& audie
   };
   // Whoever climbs takes its upload out of the base rung.
   if (rung < base_ && (!has_room(rung) || !has_room(base_))) return 0;
-  int climbing = 0;
-  for (std::size_t i = rung + 1; i < audience.rungs.size() && (i <= base_ || rung >= base_); ++i)
+  double climbing = 0;
+  double able = 0;
+  for (std::size_t i = rung + 1; i < audience.rungs.size() && (i <= base_ || rung >= base_); ++i) {
     climbing += audience.census.rungs[i].climbing;
+    able += audience.census.rungs[i].viewers - audience.census.rungs[i].limited;
+  }
+  // For seconds after a price has fallen, nobody has reported that it would climb.
+  climbing = std::max(climbing, rung < base_ ? std::min(places, able) : able);
   const double hosts = audience.census.rungs[rung].viewers + audience.rungs[rung].from_server.to_kbps() /
                                                                  kAmple / std::max(audience.rate(rung), 1.0);
   const double growth = std::max(kLeastGrowth, kGrowth * hosts);
-  return std::clamp((rung < base_ ? std::min(places, growth) : growth) / std::max(climbing, 1), 0.0, 1.0);
+  return std::clamp((rung < base_ ? std::min(places, growth) : growth) / std::max(climbing, 1.0), 0.0, 1.0);
 }
 
 // The viewers of higher rungs carry a rung until it is as well supplied as their own.

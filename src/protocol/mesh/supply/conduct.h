@@ -2,6 +2,7 @@
 
 #include "base/crypto/crypto.h"
 #include "protocol/schedule/assignment.h"
+#include "protocol/tracking/presence.h"
 #include "protocol/tracking/statement.h"
 #include "protocol/wire/messages.h"
 
@@ -26,6 +27,7 @@ class Conduct {
   virtual bool amend(Instant /*now*/, wire::Coded& /*packet*/, ByteSpan /*row*/) { return true; }
   // The other messages of a control datagram, encoded.
   virtual void amend(Instant /*now*/, Bytes& /*notes*/) {}
+  virtual void amend(Presence& /*presence*/) {}
   // False withholds the statement.
   virtual bool amend(Instant /*now*/, tracking::Statement& /*statement*/) { return true; }
 };
