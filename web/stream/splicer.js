@@ -24,7 +24,8 @@ const LONGEST_LEAD_MS = 1500;
 const MOST_DELAY_MS = 5000;
 export const STREAM_DELAY_MS = 1200; // Time to notice a dead edge and to reach the next. A mesh of browsers needs about as much.
 const FAR_BEHIND_MS = 1000; // Less than this is not worth a jump.
-// A large first keyframe uses up TCP's slow start, so what follows it may come a round trip later.
+// A large first keyframe uses up TCP's slow start, so what follows it may come a round trip later. In a ladder a keyframe spans many
+// segments, so the first does not tell its size.
 const LARGE_KEYFRAME_BYTES = 50_000;
 const START_CUSHION_MS = 200;
 const OLDEST_MS = 5300;
@@ -174,7 +175,7 @@ export class Splicer {
     if (next.mesh && !this.#goesOn(next)) return this.#last && this.#edge.id < next.id ? Math.min(next.cameAt, this.#edge.cameAt) + GAP_WAIT_MS : now;
     if (next.mesh && this.following) return now;
     const newest = this.#queue[this.#queue.length - 1];
-    const lacksCushion = next.media.length > LARGE_KEYFRAME_BYTES && newest.pacedFrom - next.pacedFrom < START_CUSHION_MS;
+    const lacksCushion = (next.rung > 0 || next.media.length > LARGE_KEYFRAME_BYTES) && newest.pacedFrom - next.pacedFrom < START_CUSHION_MS;
     const cushionedAt = lacksCushion ? next.cameAt + START_CUSHION_MS : now;
     if (!this.#last) return Math.max(next.pacedFrom + Math.min(this.fixedDelayMs, MOST_DELAY_MS) - LONGEST_LEAD_MS, cushionedAt);
     if (now - this.#beganAt < HURRY_MS && this.delayMs > this.#targetMs + FAR_BEHIND_MS) {

@@ -135,7 +135,8 @@ export class Supply {
     if (mesh.state === "live") this.#meshLiveAt = now;
     if (mesh.state !== "live" || mesh.playsStreamed || this.#isCutOff(mesh)) this.#meshDownAt = now;
     if (mesh.connected) this.#meshConnectedAt = now;
-    if (this.isServed ? now - this.#meshDownAt > PROVEN_MS && this.#splicer.meshSuffices : this.#meshDownAt < now) this.#meshCarries = true;
+    // After a fault the viewer goes on at once, but has no picture until a keyframe. An edge has the one before.
+    if (this.isServed ? now - this.#meshDownAt > PROVEN_MS && this.#splicer.meshSuffices : this.#meshDownAt < now && this.#splicer.playing) this.#meshCarries = true;
     if (this.#meshCarries) this.#prepareReturn(now);
     if (this.#isCutOff(mesh) || now - this.#meshLiveAt > this.#patienceMs) this.#meshCarries = false;
     if (this.#meshCarries || mesh.state === "refused") this.#stream.close();

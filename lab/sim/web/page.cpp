@@ -195,7 +195,8 @@ void Page::steer(Instant now) {
   const bool live = now - mesh_played_ <= kLongestSilence;
   if (live) mesh_live_ = now;
   if (!live || backing_->is_played(now) || is_cut_off(now)) mesh_down_ = now;
-  if (stream_.connected() ? now - mesh_down_ > kProven && splicer_.mesh_suffices(now) : mesh_down_ < now)
+  if (stream_.connected() ? now - mesh_down_ > kProven && splicer_.mesh_suffices(now)
+                          : mesh_down_ < now && splicer_.playing(now))
     mesh_carries_ = true;
   if (mesh_carries_) backing_->set_least_delay(kViewersLeastDelay);
   if (mesh_carries_) choice_.cap_at(now, splicer_.rung());

@@ -125,8 +125,9 @@ Instant Splicer::due_at(Instant now, const Queued& next) {
   if (next.from_mesh && !goes_on(next))
     return last_ && edge_id_ < next.id() ? std::min(next.came, edge_came_) + kGapWait : now;
   if (next.from_mesh && following_) return now;
-  const bool lacks_cushion = next.played.segment.size > kLargeKeyframeBytes &&
-                             queue_.rbegin()->second.born - next.born < kStartCushion;
+  const bool lacks_cushion =
+      (next.played.rung != kWholeStream || next.played.segment.size > kLargeKeyframeBytes) &&
+      queue_.rbegin()->second.born - next.born < kStartCushion;
   const Instant cushioned = lacks_cushion ? next.came + kStartCushion : now;
   if (!last_) return std::max(next.born + std::min(fixed_delay_, kMostDelay) - kLongestLead, cushioned);
   if (now - began_ < kHurry && delay_ > target(now) + kFarBehind &&
