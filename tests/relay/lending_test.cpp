@@ -9,10 +9,11 @@ namespace {
 class LendingTest : public testing::Test {
  protected:
   void update(double stream_viewers, double streams_kbps = 0) {
-    lending_.update(now_ += 1min, level_, {Rate::kbps(100'000), Rate::kbps(streams_kbps), stream_viewers},
-                    loads_);
+    lending_.update(now_ += 1min, level_,
+                    {Rate::kbps(100'000), Rate::kbps(streams_kbps), stream_viewers, captives_}, loads_);
   }
 
+  int captives_ = 0;
   Instant now_;
   Level level_{.rungs = std::vector<Level::Terms>(3)};
   Lending::Loads loads_{{{}, {Rate::kbps(4000)}, {Rate::kbps(2000)}, {Rate::kbps(1000)}}};
@@ -20,14 +21,14 @@ class LendingTest : public testing::Test {
 };
 
 TEST_F(LendingTest, DependentsGetTheHighestRungThatAllOfThemCanHave) {
-  loads_[1].captives = 10;
+  loads_[1].captives = captives_ = 10;
   update(0);
   EXPECT_EQ(lending_.lent_rung(), 1);
 
   update(10);
   EXPECT_EQ(lending_.lent_rung(), 2);
 
-  loads_[2].waiting_captives = 20;
+  captives_ += loads_[2].waiting_captives = 20;
   update(10);
   EXPECT_EQ(lending_.lent_rung(), 3);
 }
@@ -39,6 +40,14 @@ TEST_F(LendingTest, AFewLeaversDoNotRaiseTheLentRung) {
 
   update(15);
   EXPECT_EQ(lending_.lent_rung(), 2);
+}
+
+TEST_F(LendingTest, TheLentRungRisesOnlyIfAllCaptivesCouldFollow) {
+  captives_ = 30;
+  update(31);
+  update(0);
+
+  EXPECT_EQ(lending_.lent_rung(), 3);
 }
 
 TEST_F(LendingTest, ARungWithoutVideoIsNotLent) {

@@ -15,23 +15,26 @@ constexpr double kLastingAfterRise = 0.45;
 constexpr Duration kBeforeRise = 20s;
 // While dependents change rungs, each counts twice.
 constexpr Duration kMoving = 15s;
-// Loans in the rungs above the lent one stop here.
+// New loans stop here, so that the captives and roots of an edge that dies find room at once.
 constexpr double kWithLoans = 0.72;
 
 }  // namespace
 
 void Lending::update(Instant now, const Level& level, const Line& line, const Loads& loads) {
   line_ = line;
-  double dependents = line.stream_viewers;
+  double served = 0;
   double roots_kbps = 0;
   double loans_kbps = 0;
   for (const Load& load : loads) {
-    dependents += load.captives + load.waiting_captives;
+    served += load.captives + load.waiting_captives;
     roots_kbps += load.roots * load.stream.to_kbps();
     loans_kbps += load.loans * load.stream.to_kbps();
   }
+  const double dependents = line.stream_viewers + std::min<double>(served, line.captives);
   const auto left_at = [&](Rung rung, double share) {
-    return share * line.capacity.to_kbps() - roots_kbps - dependents * loads[rung].stream.to_kbps();
+    // A rise draws captives away from the open viewers that have only the old rung.
+    const double count = rung < lent_ ? line.stream_viewers + line.captives : dependents;
+    return share * line.capacity.to_kbps() - roots_kbps - count * loads[rung].stream.to_kbps();
   };
   Rung lowest = kWholeStream;
   std::optional<Rung> highest;
@@ -57,11 +60,17 @@ void Lending::update(Instant now, const Level& level, const Line& line, const Lo
 }
 
 double Lending::allowance(Rung rung, const Loads& loads) const {
-  double free = (rung < lent_ ? kWithLoans : tuning::kUrgentBookable) * line_.capacity.to_kbps() -
-                line_.streams.to_kbps();
-  for (const Load& load : loads) free -= (load.roots + load.captives + load.loans) * load.stream.to_kbps();
+  const double free = free_kbps(tuning::kUrgentBookable, loads);
   const Load& own = loads[rung];
   return own.roots + own.captives + std::max(own.loans + free / own.stream.to_kbps(), 0.0);
+}
+
+bool Lending::lends(const Loads& loads) const { return free_kbps(kWithLoans, loads) > 0; }
+
+double Lending::free_kbps(double share, const Loads& loads) const {
+  double free = share * line_.capacity.to_kbps() - line_.streams.to_kbps();
+  for (const Load& load : loads) free -= (load.roots + load.captives + load.loans) * load.stream.to_kbps();
+  return free;
 }
 
 }  // namespace mixcast

@@ -25,6 +25,7 @@ class Lending {
     Rate capacity;
     Rate streams;               // What HTTP takes of it.
     double stream_viewers = 0;  // Those who stay there.
+    int captives = 0;           // All in the shard, with those whom open viewers serve.
   };
   using Loads = std::array<Load, kMaxRungs + 1>;
 
@@ -42,8 +43,12 @@ class Lending {
   [[nodiscard]] double room() const { return room_; }
   // How many streams of that rung may be booked.
   [[nodiscard]] double allowance(Rung rung, const Loads& loads) const;
+  // Whether it makes new loans.
+  [[nodiscard]] bool lends(const Loads& loads) const;
 
  private:
+  [[nodiscard]] double free_kbps(double share, const Loads& loads) const;
+
   Line line_;
   Rung lent_ = kWholeStream;
   Instant needed_ = kLongAgo;  // When no higher rung last fitted.

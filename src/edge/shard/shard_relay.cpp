@@ -1,6 +1,7 @@
 #include "edge/shard/shard_relay.h"
 
 #include <cmath>
+#include <set>
 
 namespace mixcast {
 namespace {
@@ -29,6 +30,14 @@ Rooms EdgePolicy::rooms(Instant /*now*/, int /*auction*/, const Capacity& /*capa
 Handicap EdgePolicy::handicap(const Neighbor& bidder, const Credit& /*credit*/, wire::Lane /*lane*/,
                               const Feed& /*feed*/) const {
   return {.leaf = bidder.offer.captive ? -kCaptiveBonus : 0, .relay = -kRelayPrecedence};
+}
+
+// The last of it is for those who have nobody else, and those on whom several others hang.
+bool EdgePolicy::offers_urgent_room(const Neighbor& to) const {
+  const auto is_top = [](const wire::Offer::LaneOffer& lane) {
+    return lane.price >= tuning::kRelayBid && lane.price < UINT8_MAX;
+  };
+  return lends_ || to.offer.captive || std::ranges::any_of(to.offer.lanes, is_top);
 }
 
 Policy::Ruling EdgePolicy::rule_on(Instant /*now*/, const Neighbor& /*bidder*/,
@@ -89,7 +98,14 @@ void ShardRelay::set_event(const EventState& event) {
 
 void ShardRelay::update_lending(Instant now, Rate streams, double stream_viewers) {
   streams_ = streams;
-  lending_.update(now, event_ ? event_->level : Level{}, {capacity(), streams, stream_viewers}, loads_);
+  std::set<PeerId> captives;
+  for (const Source& source : rungs_) {
+    for (const Neighbor* each : source.neighbors.all()) {
+      if (each->offer.captive) captives.insert(each->peer);
+    }
+  }
+  lending_.update(now, event_ ? event_->level : Level{},
+                  {capacity(), streams, stream_viewers, static_cast<int>(captives.size())}, loads_);
 }
 
 void ShardRelay::add_rungs_up_to(Rung last) {
@@ -137,6 +153,7 @@ void ShardRelay::handle_wakeup(Instant now) {
   for (Source& source : rungs_) {
     source.policy.set_room(
         static_cast<int>(std::lround(lending_.allowance(source.neighbors.rung(), loads_))));
+    source.policy.set_lends(lending_.lends(loads_));
     source.exchange.set_measures(source.neighbors.rung() == top);
     tick(now, source);
   }

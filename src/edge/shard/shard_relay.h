@@ -17,6 +17,7 @@ class EdgePolicy final : public Policy {
   void retire() { retired_ = true; }
   // The receivers that each lane may have.
   void set_room(int places) { room_ = places; }
+  void set_lends(bool lends) { lends_ = lends; }
 
   [[nodiscard]] Rooms rooms(Instant now, int auction, const Capacity& capacity) const override;
   [[nodiscard]] Handicap handicap(const Neighbor& bidder, const Credit& credit, wire::Lane lane,
@@ -24,9 +25,11 @@ class EdgePolicy final : public Policy {
   [[nodiscard]] Ruling rule_on(Instant now, const Neighbor& bidder, const wire::StandingOrder& order,
                                const Auction& auction) override;
   [[nodiscard]] bool offers_places() const override { return !retired_; }
+  [[nodiscard]] bool offers_urgent_room(const Neighbor& to) const override;
 
  private:
   int room_ = 0;
+  bool lends_ = true;
   bool retired_ = false;
 };
 

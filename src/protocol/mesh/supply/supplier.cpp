@@ -171,7 +171,7 @@ wire::Offer Supplier::offer(Instant now, const Neighbor& to) const {
   }
   const int allowed = std::max(credits_[to].most_lanes - std::popcount(lanes_of(to)), 0);
   offer.room = std::min(room, allowed);
-  offer.urgent_room = std::min(urgent_room, allowed);
+  offer.urgent_room = std::min(policy_.offers_urgent_room(to) ? urgent_room : room, allowed);
   return offer;
 }
 
