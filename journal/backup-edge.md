@@ -1,0 +1,27 @@
+# A shard outlives its edge
+
+**Problem.** When an edge died, its whole mesh had no source until its viewers had joined another shard: three handshakes, and 2 to 4 s.
+
+| Option | Verdict |
+| --- | --- |
+| Every orphan takes the HTTP stream of another edge | Kept only as the last resort. By arithmetic the arena's edges have a third of the bandwidth for it |
+| Half of the roots always take their lanes from a second edge | Not built. It costs that edge two streams of every rung for good, and the other half still break |
+| **Whoever takes lanes from the edge keeps an idle link to a backup shard** | Chosen. An idle link costs a status each 600 ms, and failover is one order |
+
+The whole mesh has one backup, so its ledger and level stay in one place. Viewers behind a symmetric NAT load the edge itself, so each draws its own.
+The backup's relay id comes from the backup, in answer to a request that joins nothing. Edges' reports would otherwise have had to carry an id for each shard.
+
+## Measured
+
+Simulated: the arena's audience and faults with its 720p rung alone, 400 viewers, two edges of 500 Mbit/s, 60 s, seed 1. One edge dies at 40 s. The second row also has the first version of [lending](lending.md).
+
+| | Viewers whose first stall is at the death | Bad minutes | Broke promise 3 |
+| --- | --- | --- | --- |
+| Before | 128 | 47% | 6 |
+| With the backup | at most 2 in any second | 10% | 2 |
+
+## Surprises
+
+- **Roots of a shard took lanes from the origin.** A supplier one hop from the source counted as near the origin, so any broken lane at an edge led there, and the origin charged no toll.
+  In `browsers.toml` with an edge, native viewers held 0.2 to 0.7 lanes each at the origin. It now counts as a second backup.
+- The first test on real processes passed without the backup, even at a delay of 700 ms: eight viewers on loopback are simply served by the origin. It now checks who granted the lanes, and when.
