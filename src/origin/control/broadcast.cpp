@@ -240,6 +240,13 @@ void add_partners_trackers(BroadcastOptions& options, Identity& identity) {
   }
 }
 
+// Of the event that the archive ends in, unless that was ended.
+Instant last_on_air(const Path& data) {
+  const HighWater stored = read_high_water(data).value_or(HighWater{});
+  if (!read_notes(data).value_or(Notes{}).inside_event(stored.number)) return kLongAgo;
+  return host_now() - (wall_clock() - stored.born);
+}
+
 // Runs one event, and returns whether the organizer has asked for the next.
 Result<bool> set_up_and_run(BroadcastOptions options, const Report& report) {
   // Before the router is asked: a start that is refused would close the ports of the one that runs.
@@ -251,6 +258,7 @@ Result<bool> set_up_and_run(BroadcastOptions options, const Report& report) {
   options.origin.own_tracker = identity->address;
   add_partners_trackers(options, *identity);
 
+  options.page.on_air_at = last_on_air(options.origin.data);
   auto page = WatchPage::open(options.page, options.origin.listen, identity->link);
   if (!page) return fail("the watch page: {}", page.error());
   if (page->link().starts_with("http:")) warn(kPlainPageWarning);
