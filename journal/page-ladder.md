@@ -60,6 +60,9 @@ A ping to the shard tells the two cases apart. Eight Chromiums, six of them in t
 | By patience | after 3.5 s or more, or never | 60 to 86 | 2.3 to 3.4 s |
 | By a ping (two runs) | after 0.5 to 0.6 s | 0 | 0 |
 
+In those two runs a page's audio still had up to 1 s of holes in 20 s, at scattered times. Sixteen Chromiums did not fit on the same eight cores. Their pictures were exact, but those
+in the mesh lost 13 to 64% of them, before the death as well as after it, and some were silent for half a minute. Those on the HTTP stream lost none. That was not traced.
+
 That needs video in hand, so behind edges the viewer plays at least 1.2 s behind. Setting this from the start was a mistake: the viewer and the splicer then both slowed down by 8%,
 and met only after 9 s of double download. It is now set after the handover. Together with giving the viewer the stream's segments, the stream closed 3 s after the page opened instead of 10.
 Those two changes were not measured apart.
