@@ -32,9 +32,7 @@ void Cutter::handle_packet(Instant now, Instant born, const TsPacket& packet) {
   if (reading.tables_changed) {
     video_pids_.clear();
     keyframe_pid_.reset();
-    for (const ProgramMap& program : reader_.tables().programs()) {
-      if (const auto* video = program.first(ElementaryStream::Kind::kVideo)) video_pids_.insert(video->pid);
-    }
+    for (const ElementaryStream& video : reader_.tables().videos()) video_pids_.insert(video.pid);
   }
   if (held_.empty()) held_since_ = now;
   held_.push_back({.index = reading.index, .born = born, .is_video = follows(packet.pid())});

@@ -138,6 +138,18 @@ const ProgramMap& ProgramTables::main() const {
   return programs_.empty() ? kNone : programs_.front();
 }
 
+std::vector<ElementaryStream> ProgramTables::videos() const {
+  std::vector<ElementaryStream> videos;
+  for (const ProgramMap& program : programs_) {
+    for (const ElementaryStream& stream : program.streams) {
+      if (stream.kind() == ElementaryStream::Kind::kVideo &&
+          std::ranges::count(videos, stream.pid, &ElementaryStream::pid) == 0)
+        videos.push_back(stream);
+    }
+  }
+  return videos;
+}
+
 const ElementaryStream* ProgramTables::find(int pid) const {
   for (const ProgramMap& program : programs_) {
     const auto found = std::ranges::find(program.streams, pid, &ElementaryStream::pid);

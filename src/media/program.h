@@ -56,6 +56,8 @@ class ProgramTables {
   [[nodiscard]] const ElementaryStream* first(ElementaryStream::Kind kind) const {
     return main().first(kind);
   }
+  // The video tracks of all programs, in order. One that several share counts once.
+  [[nodiscard]] std::vector<ElementaryStream> videos() const;
   // In any program. Null if there is none.
   [[nodiscard]] const ElementaryStream* find(int pid) const;
   [[nodiscard]] bool is_table(const TsPacket& packet) const;

@@ -1,5 +1,7 @@
 #include "media/rung_filter.h"
 
+#include <bitstream/mpeg/psi/psi.h>
+
 #include "media/table_writer.h"
 
 namespace mixcast {
@@ -43,20 +45,22 @@ void RungFilter::follow_tables() {
   if (tables_.programs().empty()) return;
   // A PAT comes before its PMTs.
   const ProgramMap& first = tables_.complete() ? tables_.main() : tables_.programs().front();
-  videos_.clear();
+  videos_ = tables_.videos();
   other_pmt_pids_.clear();
   replaced_.clear();
   if (tables_.programs().size() > 1)
     replaced_[kPatPid] = pat_section(tables_.transport_stream_id().value_or(1), 0, {&first, 1});
   for (const ProgramMap& program : tables_.programs()) {
-    const ElementaryStream* video = program.first(ElementaryStream::Kind::kVideo);
-    if (video != nullptr && rung_of(video->pid) == kWholeStream) videos_.push_back(*video);
     if (program.pmt_pid != first.pmt_pid) {
       other_pmt_pids_.push_back(program.pmt_pid);
     } else if (program.number != first.number && !first.section.empty()) {
       replaced_[first.pmt_pid] = first.section;
     }
   }
+  ProgramMap alone = first;
+  const auto is_lower = [&](const ElementaryStream& each) { return rung_of(each.pid) > kTopRung; };
+  if (std::erase_if(alone.streams, is_lower) > 0)
+    replaced_[first.pmt_pid] = pmt_section(alone, psi_get_version(first.section.data()));
 }
 
 }  // namespace mixcast

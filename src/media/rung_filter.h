@@ -6,7 +6,7 @@
 
 namespace mixcast {
 
-// Makes a ladder's versions out of a stream that has a program for each rung, highest first.
+// Makes a ladder's versions out of a stream that has a video track for each rung, highest first.
 //
 // A version is a stream of one program, the first. It has that program's PMT, all sound and data, and one
 // rung's video under the first program's PID. So a player goes from rung to rung without a change of tracks.
@@ -17,9 +17,9 @@ class RungFilter {
   // Appends what that rung has of the packet, if anything. kWholeStream stands for the rung without video.
   void filter(const TsPacket& packet, Rung rung, Bytes& out) const;
 
-  // The video of each program that has some. A track that several share counts once.
   [[nodiscard]] const std::vector<ElementaryStream>& videos() const { return videos_; }
-  [[nodiscard]] std::size_t programs() const { return tables_.programs().size(); }
+  // A further video track in a program counts as one too.
+  [[nodiscard]] std::size_t programs() const { return std::max(tables_.programs().size(), videos_.size()); }
   [[nodiscard]] bool has_audio() const { return tables_.first(ElementaryStream::Kind::kAudio) != nullptr; }
   // Whether all their tables have come.
   [[nodiscard]] bool complete() const { return tables_.complete(); }

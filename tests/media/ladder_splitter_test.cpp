@@ -96,6 +96,15 @@ TEST(LadderSplitter, TheAudioRungHasEveryLanguageAndNoVideo) {
   for (const TsPacket packet : ts_packets(version)) ASSERT_NE(packet.pid(), kVideoPid);
 }
 
+TEST(LadderSplitter, SeveralVideoTracksInOneProgramAreALadder) {
+  const Bytes stream =
+      testing::encode_clip("-map 0 -map 0 -map 1 -s:v:1 64x36 -c:v libx264 -c:a aac", 4).muxed;
+  const Splitting run{stream};
+  EXPECT_EQ(run.splits.at(0).ladder, (Ladder{{"r0", 72}, {"r1", 36}, {"audio", 0}}));
+  ASSERT_EQ(run.switch_points(), 4);
+  EXPECT_EQ(frame_hashes(run.watch({2}), "-map 0:v"), frame_hashes(stream, "-map 0:v:1"));
+}
+
 TEST(LadderSplitter, OneProgramPassesWhole) {
   const Bytes stream = testing::encode_clip("-c:v libx264 -c:a aac").muxed;
   EXPECT_TRUE(Splitting{stream}.whole());

@@ -17,6 +17,7 @@ const sends = (show, tracks, url) => succeeds(show.ffmpeg(`-re -i ladder.ts ${tr
 
 const INPUTS = {
   udp: { send: (show, url) => sends(show, `-map 0:v -map 0:a ${programs(0, 1, 2)}`, `${url}?pkt_size=1316`) },
+  "one program": { protocol: "udp", send: (show, url) => sends(show, "-map 0:v -map 0:a", `${url}?pkt_size=1316`) },
   // The smallest comes first, so that it takes --program to make a ladder of them.
   srt: {
     flags: [10, 11, 12].flatMap((number) => ["--program", number]),

@@ -31,7 +31,7 @@ void KeyframeAligner::add(const TsPacket& packet, Bytes& out) {
   const PacketReading& reading = reader_.add(packet);
   if (reading.tables_changed) follow_tables(out);
   const auto video = std::ranges::find(videos_, packet.pid(), &Video::pid);
-  if (reading.is_table && reader_.tables().programs().size() > 1) {
+  if (reading.is_table && holds_tables_) {
     append(tables_, packet.bytes());
     if (tables_.size() > kMaxTablesBytes) release(out);
     return;
@@ -56,13 +56,11 @@ void KeyframeAligner::add(const TsPacket& packet, Bytes& out) {
 }
 
 void KeyframeAligner::follow_tables(Bytes& out) {
-  if (held_bytes_ > 0 || reader_.tables().programs().size() <= 1) release(out);
+  const std::vector<ElementaryStream> videos = reader_.tables().videos();
+  holds_tables_ = reader_.tables().programs().size() > 1 || videos.size() > 1;
+  if (held_bytes_ > 0 || !holds_tables_) release(out);
   videos_.clear();
-  for (const ProgramMap& program : reader_.tables().programs()) {
-    const ElementaryStream* video = program.first(ElementaryStream::Kind::kVideo);
-    if (video != nullptr && std::ranges::count(videos_, video->pid, &Video::pid) == 0)
-      videos_.push_back({video->pid});
-  }
+  for (const ElementaryStream& video : videos) videos_.push_back({video.pid});
 }
 
 bool KeyframeAligner::awaits(const Video& video) const {

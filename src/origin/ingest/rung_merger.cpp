@@ -49,6 +49,7 @@ RungMerger::Work RungMerger::add_source(Instant now, ByteView packets) {
 std::optional<std::string> RungMerger::refusal() const {
   if (source_.tables().programs().size() > 1)
     return "the input has several programs. Choose one with --program";
+  if (source_.tables().videos().size() > 1) return "the input has several video tracks. Send only one";
   const ElementaryStream* video = source_.tables().first(Kind::kVideo);
   if (video == nullptr || video->syntax() == ElementaryStream::Syntax::kH264) return std::nullopt;
   return fmt::format("the video is {}, and a ladder has one codec. Set the encoder to H.264", video->codec());
