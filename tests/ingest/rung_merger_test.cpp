@@ -88,6 +88,15 @@ TEST_F(Merging, ATranscoderThatFallsBehindCostsItsRungUntilAKeyframeAndNeverHold
   EXPECT_EQ(numbers(kRungPid), ranges({{0, 34}, {100, 137}}));
 }
 
+TEST_F(Merging, ATranscoderThatFallsBehindAgainMustKeepUpForTenKeyframes) {
+  for (int lapse = 0; lapse < 2; ++lapse) {
+    run(40, 5);
+    run(35, 1000);
+  }
+  run(275, 5);
+  EXPECT_EQ(numbers(kRungPid), ranges({{0, 34}, {75, 109}, {375, 412}}));
+}
+
 TEST_F(Merging, ANewTranscoderBeginsAtTheNextKeyframe) {
   run(30, 5);
   merger.end_transcoded(false);

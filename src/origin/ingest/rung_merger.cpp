@@ -17,6 +17,7 @@ constexpr Duration kTimeToTranscode = 250ms;
 constexpr int kRecentPictures = 64;
 // Births follow the hold, so a change of it is a glitch.
 constexpr Duration kLeastChange = 100ms;
+constexpr int kProbationKeyframes = 10;
 constexpr int kFirstRungPid = 0x1e00;
 constexpr std::size_t kMostWaitingPictures = 4096;
 
@@ -122,6 +123,7 @@ void RungMerger::add_transcoded(ByteView packets) {
 void RungMerger::end_transcoded(bool whole) {
   if (whole) take_transcoded(transcoded_.flush());
   transcoded_ = {};
+  lapses_ = 0;
   worked_.reset();
 }
 
@@ -172,13 +174,16 @@ void RungMerger::write_picture(const Held& first, const Picture& picture, Bytes&
   }
   append(out, first.bytes);
   if (!picture.keyframe) return;
+  const bool was_on_air = is_on_air();
   missed_ = rungs_have_keyframe(picture.pts) ? 0 : missed_.value_or(0) + 1;
+  if (was_on_air && missed_ != 0 && worked_) ++lapses_;
+  probation_ = missed_ != 0 && lapses_ > 1 ? kProbationKeyframes : std::max(probation_ - 1, 0);
   reordering_ = ticks_between(picture.dts, picture.pts);
   write_rungs(picture.pts + 1, true, *first.layout, out);
 }
 
 void RungMerger::write_rungs(std::int64_t until, bool with_keyframe, const Layout& layout, Bytes& out) {
-  for (std::size_t rung = 0; missed_ == 0 && rung < rungs_.size(); ++rung) {
+  for (std::size_t rung = 0; is_on_air() && rung < rungs_.size(); ++rung) {
     const int pid = layout.video_pids[rung];
     for (std::deque<AccessUnit>& waiting = rungs_[rung]; !waiting.empty(); waiting.pop_front()) {
       const AccessUnit& picture = waiting.front();

@@ -14,7 +14,9 @@ namespace mixcast::ingest {
 // tables.
 //
 // The source is held for a steady time, in which the transcoder must deliver, and it never waits longer.
-// Rungs that lack one of the source's keyframes by then pause, until they have another in time.
+// Rungs that lack one of the source's keyframes by then pause, until they have another in time. A transcoder
+// that falls behind again must first keep up for a while, since each pause costs the viewers who have
+// returned.
 class RungMerger {
  public:
   // What the transcoder is to get: the source's video, from a keyframe on.
@@ -36,8 +38,9 @@ class RungMerger {
   [[nodiscard]] Bytes finish();
   [[nodiscard]] Instant next_wakeup() const { return held_.empty() ? kNever : held_.front().due; }
   [[nodiscard]] std::size_t held_bytes() const { return held_.size() * kTsPacketBytes; }
-  // How many keyframes in a row have gone out without the rungs. None before the first.
+  // How many keyframes in a row have lacked their rungs. None before the first.
   [[nodiscard]] std::optional<int> missed_keyframes() const { return missed_; }
+  [[nodiscard]] bool is_on_air() const { return missed_ == 0 && probation_ == 0; }
   // Why the source can have no rungs. It then passes byte for byte.
   [[nodiscard]] std::optional<std::string> refusal() const;
 
@@ -81,6 +84,8 @@ class RungMerger {
   int pictures_ = 0;
   std::vector<std::deque<AccessUnit>> rungs_;
   std::optional<int> missed_;
+  int lapses_ = 0;               // Of this transcoder.
+  int probation_ = 0;            // Keyframes that it has yet to deliver in time.
   std::int64_t reordering_ = 0;  // PTS less DTS, of the source's latest keyframe.
   std::optional<std::int64_t> pcr_;
   bool tables_due_ = false;

@@ -91,12 +91,12 @@ void Transcoder::tend_process(Instant now, bool open) {
     return give_up_process(now, process_->last_words().empty() ? "FFmpeg has died" : process_->last_words());
 
   const int missed = merger_.missed_keyframes().value_or(1);
-  if (std::exchange(on_air_, missed == 0) != (missed == 0)) {
+  if (std::exchange(on_air_, merger_.is_on_air()) != merger_.is_on_air()) {
     tell(on_air_ ? "the transcoded rungs are on air"
                  : "left out the transcoded rungs, which come too late: give this machine more CPU, or fewer "
                    "--transcode");
   }
-  if (on_air_) {
+  if (missed == 0) {
     last_in_time_ = now;
     missed_before_start_ = 0;
     rest_ = 0s;
