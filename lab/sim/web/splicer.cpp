@@ -92,7 +92,7 @@ void Splicer::add(Instant now, Queued segment) {
   if (last_ && segment.born - last_->born > kOldest) last_.reset();
   if (last_ && id <= last_->id()) return;
   const bool from_edge = !segment.from_mesh;
-  queue_.insert({{id, from_edge}, std::move(segment)});
+  if (!queue_.contains({id, from_edge})) queue_[{id, from_edge}] = std::move(segment);
   const auto mesh = queue_.find({id, false});
   const auto edge = queue_.find({id, true});
   if (mesh != queue_.end() && edge != queue_.end() && mesh->second.played.rung == edge->second.played.rung)
@@ -155,7 +155,8 @@ void Splicer::play(Instant now, Queued segment) {
   delay_ = std::min(delay + std::clamp(target(now) - delay, -glide, glide), kMostDelay);
   if (!playing(now)) began_ = now;
   played_at_ = now;
-  events_.emplace_back(segment.played);
+  has_picture_ = segment.played.segment.keyframe || (has_picture_ && goes_on(segment));
+  if (has_picture_) events_.emplace_back(segment.played);
   last_ = std::move(segment);
 }
 

@@ -53,6 +53,7 @@ class Splicer {
   Duration delay_{};
   Duration fixed_delay_{};
   bool following_ = true;
+  bool has_picture_ = false;  // After a break, feed.js gives the player nothing before a keyframe.
   Instant next_due_ = kNever;
   Instant played_at_ = kLongAgo;
   Instant began_ = kLongAgo;

@@ -38,10 +38,9 @@ void Lending::update(Instant now, const Level& level, const Line& line, const Lo
   };
   Rung lowest = kWholeStream;
   std::optional<Rung> highest;
-  for (Rung rung = kTopRung; rung <= level.rungs.size(); ++rung) {
-    if (!level[rung].live) continue;
-    lowest = rung;
-    if (!highest && left_at(rung, rung < lent_ ? kLastingAfterRise : kLasting) >= 0) highest = rung;
+  for (auto rung = level.below(kWholeStream); rung; rung = level.below(*rung)) {
+    lowest = *rung;
+    if (!highest && left_at(lowest, lowest < lent_ ? kLastingAfterRise : kLasting) >= 0) highest = lowest;
   }
   const Rung fitting = highest.value_or(lowest);
   if (fitting >= lent_) needed_ = now;
