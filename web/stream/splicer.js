@@ -28,6 +28,7 @@ const FAR_BEHIND_MS = 1000; // Less than this is not worth a jump.
 // segments, so the first does not tell its size.
 const LARGE_KEYFRAME_BYTES = 50_000;
 const START_CUSHION_MS = 200;
+const LONGEST_CUSHION_WAIT_MS = 800; // From the first part of the keyframe.
 const OLDEST_MS = 5300;
 const GAP_WAIT_MS = 1000; // For an edge to bring what lies before the mesh's first segment.
 const SAME_MOMENT_MS = 15;
@@ -176,7 +177,7 @@ export class Splicer {
     if (next.mesh && this.following) return now;
     const newest = this.#queue[this.#queue.length - 1];
     const lacksCushion = (next.rung > 0 || next.media.length > LARGE_KEYFRAME_BYTES) && newest.pacedFrom - next.pacedFrom < START_CUSHION_MS;
-    const cushionedAt = lacksCushion ? next.cameAt + START_CUSHION_MS : now;
+    const cushionedAt = lacksCushion ? next.cameAt + LONGEST_CUSHION_WAIT_MS : now;
     if (!this.#last) return Math.max(next.pacedFrom + Math.min(this.fixedDelayMs, MOST_DELAY_MS) - LONGEST_LEAD_MS, cushionedAt);
     if (now - this.#beganAt < HURRY_MS && this.delayMs > this.#targetMs + FAR_BEHIND_MS) {
       if (now - newest.pacedFrom + HURRY_CUSHION_MS < this.#targetMs) this.delayMs = this.#targetMs;

@@ -18,6 +18,8 @@ const CUT_OFF_MS = 500; // Neighbors speak several times a second, with or witho
 // A viewer that hears its neighbors is probably only waiting for the encoder, like everybody. They must not all ask at once.
 const PATIENCE_MS = { least: 1000, spread: 4000 };
 const NO_MESH_MS = 4000; // After which a mesh that has reached nobody is taken to be blocked.
+// The viewer's two files share the downlink with the stream, and a measurement may end a while after them.
+const LOADING = { flows: 3, afterMs: 500, mostMs: 8000 };
 // The page's own words, since a link can name any edge.
 const NO_TICKET = "this event needs a ticket";
 const BAD_TICKET = "the ticket is not valid, has expired, or is in use by another viewer";
@@ -39,6 +41,7 @@ export class Supply {
   #meshConnectedAt = uptime();
   #patienceMs = PATIENCE_MS.least + Math.random() * PATIENCE_MS.spread;
   #meshCarries = false;
+  #sharesLineUntil = -Infinity;
   #eventHasEdges = false;
 
   /**
@@ -66,7 +69,7 @@ export class Supply {
       onSigned: (rung, whole) => this.#peer?.takeWhole(rung, whole),
       onLadder: ({ rungs, base }) => Object.assign(this.#choice, { rungs, base }),
       onBandwidth: (rung, kbps) => {
-        if (this.#choice.noteBandwidth(uptime(), rung, kbps)) this.#overfills = true;
+        if (this.#choice.noteBandwidth(uptime(), rung, uptime() < this.#sharesLineUntil ? LOADING.flows * kbps : kbps)) this.#overfills = true;
         this.#steerRung();
       },
       onChange,
@@ -125,7 +128,9 @@ export class Supply {
   async follow(peer) {
     this.#peer = peer;
     const turn = ++this.#turn;
+    this.#sharesLineUntil = uptime() + LOADING.mostMs;
     await new Promise((resolve) => peer.addEventListener("status", resolve, { once: true })); // Its worker has started.
+    this.#sharesLineUntil = uptime() + LOADING.afterMs;
     while (this.#turn === turn && !["broken", "unsupported", "link", "ended"].includes(peer.status.state)) await this.#readMesh(peer, turn);
   }
 

@@ -16,6 +16,9 @@ constexpr Duration kPatienceSpread = 4000ms;
 constexpr Duration kLongestSilence = 1100ms;
 constexpr Duration kViewersLeastDelay = 1200ms;
 constexpr Duration kViewersMostDelay = 5000ms;
+constexpr double kLoadingFlows = 3;
+constexpr Duration kAfterLoading = 500ms;
+constexpr Duration kLongestLoading = 8000ms;
 // Chromium's work: for the page's script and its first picture, and to start the viewer's worker.
 constexpr Duration kScriptTime = 100ms;
 constexpr Duration kCompileTime = 150ms;
@@ -121,7 +124,9 @@ std::string Page::position(Instant now) const {
 
 void Page::handle_bandwidth(Instant now, Rung rung, Rate bandwidth) {
   MIXCAST_TRACE("page.downlink_full", {"kbps", bandwidth});
-  overfills_ = choice_.note_bandwidth(now, rung, bandwidth) || overfills_;
+  overfills_ =
+      choice_.note_bandwidth(now, rung, now < shares_line_until_ ? bandwidth * kLoadingFlows : bandwidth) ||
+      overfills_;
   steer_rung(now);
 }
 
@@ -161,6 +166,7 @@ void Page::load(Instant now) {
 }
 
 void Page::start_viewer(Instant now) {
+  shares_line_until_ = now + kAfterLoading;
   ViewerConfig config = config_.viewer;
   config.trackers.insert(config.trackers.begin(), stream_.trackers().begin(), stream_.trackers().end());
   config.most_delay = kViewersMostDelay;
@@ -190,8 +196,10 @@ void Page::follow_viewer(Instant now) {
 
 void Page::steer(Instant now) {
   const bool has_no_head_start = stream_.refused() || now - loaded_ > kMeshAfter;
-  if ((last_played_ || has_no_head_start) && !std::exchange(wants_code_, true))
+  if ((last_played_ || has_no_head_start) && !std::exchange(wants_code_, true)) {
     download_ = client_.get(now, config_.site, std::string{kCodePath});
+    shares_line_until_ = now + kLongestLoading;
+  }
   const bool live = now - mesh_played_ <= kLongestSilence;
   if (live) mesh_live_ = now;
   if (!live || backing_->is_played(now) || is_cut_off(now)) mesh_down_ = now;

@@ -65,6 +65,7 @@ class Page final : public Node, private EdgeStream::Owner {
   Instant loaded_ = kNever;  // When its script runs.
   bool wants_code_ = false;
   Instant code_ready_ = kNever;
+  Instant shares_line_until_ = kLongAgo;
   Instant next_tick_;
   Instant speak_by_;
   std::optional<SegmentId> last_played_;

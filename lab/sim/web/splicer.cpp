@@ -22,6 +22,7 @@ constexpr Duration kOtherRungLead = 60ms;
 constexpr Duration kMeshPause = 200ms;
 constexpr std::size_t kLargeKeyframeBytes = 50'000;
 constexpr Duration kStartCushion = 200ms;
+constexpr Duration kLongestCushionWait = 800ms;
 constexpr Duration kLadderDelay = 2700ms;
 
 }  // namespace
@@ -128,7 +129,7 @@ Instant Splicer::due_at(Instant now, const Queued& next) {
   const bool lacks_cushion =
       (next.played.rung != kWholeStream || next.played.segment.size > kLargeKeyframeBytes) &&
       queue_.rbegin()->second.born - next.born < kStartCushion;
-  const Instant cushioned = lacks_cushion ? next.came + kStartCushion : now;
+  const Instant cushioned = lacks_cushion ? next.came + kLongestCushionWait : now;
   if (!last_) return std::max(next.born + std::min(fixed_delay_, kMostDelay) - kLongestLead, cushioned);
   if (now - began_ < kHurry && delay_ > target(now) + kFarBehind &&
       now - queue_.rbegin()->second.born + kHurryCushion < target(now))

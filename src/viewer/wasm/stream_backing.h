@@ -27,7 +27,9 @@ class StreamBacking {
 
   [[nodiscard]] Backing backing(Instant now) const {
     const bool flows = now - taken_ < kLongestSilence;
-    return {.works = flows, .carries = flows, .delay = {.least = least_delay_}};
+    const bool on_radio = least_delay_ > 0ms && viewer_.exchange().uplink().metered();
+    return {
+        .works = flows, .carries = flows, .delay = {.least = least_delay_ + (on_radio ? kRadioHiccup : 0ms)}};
   }
 
   // Whether the viewer's picture may still be the stream's, and so says nothing of the mesh.
@@ -37,6 +39,8 @@ class StreamBacking {
   // Repairs bring the other two. The stream is quicker than the mesh, and would hide whether that suffices.
   static constexpr int kEnoughLanes = wire::kLanes - 2;
   static constexpr Duration kLongestSilence = 1100ms;
+  // Most pages that share nothing are on phones, whose links stop for about this long now and then.
+  static constexpr Duration kRadioHiccup = 800ms;
 
   [[nodiscard]] int supplied_lanes() const {
     int count = 0;
