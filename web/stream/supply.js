@@ -158,6 +158,7 @@ export class Supply {
 
   /** @param {number} now */
   #prepareReturn(now) {
+    while (this.#splicer.cut() !== undefined); // The mesh may go on in another rung than a keyframe that the stream leaves behind.
     this.#choice.capAt(now, this.#splicer.rung); // The viewer may have chosen its rung for the downlink.
     if (this.#eventHasEdges || this.trackers.length > 0) this.#peer?.setLeastDelay(STREAM_DELAY_MS);
   }

@@ -206,6 +206,8 @@ void Page::steer(Instant now) {
   if (stream_.connected() ? now - mesh_down_ > kProven && splicer_.mesh_suffices(now)
                           : mesh_down_ < now && splicer_.playing(now))
     mesh_carries_ = true;
+  while (mesh_carries_ && splicer_.cut()) {
+  }
   if (mesh_carries_) backing_->set_least_delay(kViewersLeastDelay);
   if (mesh_carries_) choice_.cap_at(now, splicer_.rung());
   if (is_cut_off(now) || now - mesh_live_ > patience_) mesh_carries_ = false;
