@@ -97,8 +97,11 @@ TEST(LadderSplitter, TheAudioRungHasEveryLanguageAndNoVideo) {
 }
 
 TEST(LadderSplitter, SeveralVideoTracksInOneProgramAreALadder) {
-  const Bytes stream =
-      testing::encode_clip("-map 0 -map 0 -map 1 -s:v:1 64x36 -c:v libx264 -c:a aac", 4).muxed;
+  const testing::Scratch folder;
+  testing::run_ffmpeg(folder,
+                      "-f lavfi -i testsrc2=s=128x72:r=30 -f lavfi -i sine -t 4 -map 0 -map 0 -map 1 "
+                      "-s:v:1 64x36 -c:v libx264 -bf 0 -g 30 -sc_threshold 0 -c:a aac one.ts");
+  const Bytes stream = testing::contents(folder / "one.ts");
   const Splitting run{stream};
   EXPECT_EQ(run.splits.at(0).ladder, (Ladder{{"r0", 72}, {"r1", 36}, {"audio", 0}}));
   ASSERT_EQ(run.switch_points(), 4);
