@@ -61,7 +61,8 @@ void LadderSplitter::nominate(Instant now, SegmentId id) {
 
 void LadderSplitter::read(Instant now, const TsPacket& packet, Split& split) {
   filter_.observe(packet);
-  if (filter_.programs() == 1 && ladder_.empty()) return;
+  // Only the PMT that follows a PAT shows whether its program has several videos.
+  if (filter_.programs() == 1 && ladder_.empty() && packet.pid() != kPatPid) return;
   const PacketReading& reading = reader_.add(packet);
   split.versions.resize(kMaxRungs + 1);
   filter_.filter(packet, kWholeStream, split.versions.back().media);
