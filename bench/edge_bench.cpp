@@ -180,8 +180,9 @@ void run(const Crowd& crowd) {
   std::erase_if(tallies, [](const Tally& each) { return each.before == 0; });
   MIXCAST_CHECK(!tallies.empty());
   std::ranges::sort(tallies, {}, &Tally::measured);
+  const Tally median = tallies[tallies.size() / 2];
   fmt::print("of the segments that were due, the worst played {:.0f}% and the median {:.0f}%\n",
-             100 * tallies.front().measured / due, 100 * tallies[tallies.size() / 2].measured / due);
+             100 * tallies.front().measured / due, 100 * median.measured / due);
 }
 
 }  // namespace

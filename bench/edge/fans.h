@@ -16,7 +16,7 @@ namespace mixcast {
 class Fan {
  public:
   virtual ~Fan() = default;
-  // It never blocks. Returns how many segments have played since the last call.
+  // It never blocks. Returns how many segments from the edge have played since the last call.
   virtual int turn(Instant now) = 0;
 };
 
@@ -52,7 +52,7 @@ class Phone final : public Fan {
     socket_.flush();
     int played = 0;
     while (const auto event = viewer_.poll_event()) played += std::holds_alternative<Played>(*event);
-    return played;
+    return viewer_.trackers().edge() ? played : 0;
   }
 
  private:

@@ -109,11 +109,15 @@ ShardStats Shard::stats() const {
 // Each joiner may need all its lanes from here.
 int Shard::room(Instant now, const ShardConditions& conditions) {
   const ShardStats stats = this->stats();
+  // `busy` lags behind a growing audience. Divided by the present one, it would make each viewer look cheap.
+  const Duration elapsed = joins_.empty() ? kSettling : std::min(now - joins_.back().first, kSettling);
+  measured_viewers_ +=
+      (stats.audience.viewers - measured_viewers_) * to_seconds(elapsed) / to_seconds(kSettling);
   joins_.emplace_back(now, stats.tracker.joins);
   while (now - joins_.front().first > kSettling) joins_.pop_front();
   const auto settling = static_cast<double>(stats.tracker.joins - joins_.front().second);
 
-  const double cost = (conditions.busy + kUsualCost * kFewViewers) / (stats.audience.viewers + kFewViewers);
+  const double cost = (conditions.busy + kUsualCost * kFewViewers) / (measured_viewers_ + kFewViewers);
   const double by_cpu = (kMostBusy - conditions.busy) / cost;
   return std::clamp(static_cast<int>(std::min(by_cpu, relay_.lending().room()) - settling), 0,
                     std::max(max_viewers_ - stats.audience.viewers, 0));

@@ -79,6 +79,7 @@ class Shard final : public Node {
   ClimbGate gate_;
   Rung base_ = kWholeStream;
   std::deque<std::pair<Instant, std::uint64_t>> joins_;  // The tracker's count at the last few updates.
+  double measured_viewers_ = 0;
   Instant leave_at_ = kNever;
   bool left_ = false;
   bool finished_ = false;
