@@ -15,8 +15,9 @@ struct EdgeConfig {
   std::uint16_t first_port = 0;
   std::optional<Address> public_host;  // By default, where the trackers see the edge.
 
-  // The feeder lends a little to the origin's own mesh, and serves WebSockets.
-  [[nodiscard]] Rate feeder_uplink() const { return uplink * 0.1; }
+  // The feeder lends a little to the origin's own mesh. All shards wait for its one thread, so it must not
+  // become the server of those whom they turn away.
+  [[nodiscard]] Rate feeder_uplink() const { return std::min(uplink * 0.1, Rate::kbps(30'000)); }
   [[nodiscard]] Rate shard_uplink() const { return uplink * (1.0 / shards); }
 };
 
