@@ -81,6 +81,20 @@ for (const [rung, delayMs] of [[1, 400], [2, 400], [2, 1500], [3, 2900]]) {
   });
 }
 
+story("the mesh may change its rung at a keyframe that a closed stream has left behind", async (world, edge) => {
+  world.open("a");
+  await world.run(30_000);
+  playMesh(world, 1, 2700);
+  await world.run(1300);
+  assert.equal(edge.streams.size, 0);
+  const switchPoint = Math.floor(world.now / FRAME_MS / GOP) * GOP;
+  await world.run(switchPoint * FRAME_MS + 2700 - 200 - world.now);
+  world.viewer.media = (id) => Object.assign(versionOf(id, id < switchPoint ? 1 : 2), { rung: id < switchPoint ? 1 : 2 });
+  world.viewer.delayMs += 60;
+  await world.run(5000);
+  assert.deepEqual(rungsOf(world, 200), ["large", "medium"]);
+});
+
 story("a viewer that is cut off goes on at an edge in its own rung, and climbs from there", async (world) => {
   world.open("ab");
   await world.run(1000);
