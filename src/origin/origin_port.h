@@ -1,6 +1,5 @@
 #pragma once
 
-#include "base/guest.h"
 #include "edge/shared_port.h"
 #include "origin/run_origin.h"
 #include "protocol/webrtc/gateway.h"

@@ -305,7 +305,6 @@ Result<> run_origin(const OriginOptions& options, OriginConfig config) {
   config.event.key_is_new = mark.key_is_new();
   config.event.wall_clock = wall_clock();
   config.event.own_tracker = options.own_tracker;
-  if (options.own_tracker) config.relays.push_back(guest_address(0));
   config.event.elected = !options.standby.partners.empty();
   convert_old_formats(options.data, archive->high_water(), mark.found(), config.event.elected);
   if (!config.event.elected) mark_alone(options.data).or_else(warn);

@@ -1,7 +1,6 @@
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 
-#include "base/guest.h"
 #include "lab/stand_in_crypto.h"
 #include "protocol/link/site.h"
 #include "tests/link/harness.h"
@@ -45,18 +44,6 @@ TEST(Limits, SoDoesOneIpv6Network) {
 TEST(Limits, LoopbackHasNoShare) {
   EXPECT_EQ(admitted(30, "127.0.0.1:{}", 32, 0ms), 30);
   EXPECT_EQ(admitted(30, "[::1]:{}", 32, 0ms), 30);
-}
-
-TEST(Limits, AGuestGetsOneLink) {
-  Net net;
-  Host& origin = net.add(at("192.0.2.1:7000"));
-  Host& first = net.add(guest_address(1));
-  net.connect(first, origin);
-  first.address = {};  // The next key answers at its address.
-  net.connect(net.add(guest_address(1)), origin);
-  EXPECT_EQ(origin.opened.size(), 1u);
-  net.connect(net.add(guest_address(2)), origin);
-  EXPECT_EQ(origin.opened.size(), 2u);
 }
 
 TEST(Limits, KeyExchangesAreBoundedOverAllAddresses) {

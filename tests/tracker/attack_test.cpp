@@ -1,6 +1,5 @@
 #include <gmock/gmock.h>
 
-#include "base/guest.h"
 #include "tests/support/known_issue.h"
 #include "tests/tracker/harness.h"
 
@@ -247,29 +246,6 @@ TEST(Attack, OneAddressCannotMakeAGoodShowLookBad) {
     EXPECT_NEAR(world.tracker(0).tracker->audience().served_share(), 12.0 / 13, 0.001);
     EXPECT_LE(world.tracker(0).tracker->audience().shed, 8);
   }
-}
-
-TEST(Attack, NorCanItByManyWebSockets) {
-  World world(1);
-  world.start_event();
-  world.add_audience(12);
-  Tracker& tracker = *world.tracker(0).tracker;
-  const Instant now = world.clock_of(world.tracker(0));
-  for (std::uint16_t number = 1; number <= 40; ++number) {
-    tracker.note_caller(guest_address(number), Address::v4(666, number));
-    Request request{.token = number, .presence = {.waiting = true, .shed = true}};
-    for (int round = 0; round < 2; ++round) {
-      Bytes bytes = encoded(world, request);
-      tracker.handle_datagram(now, {guest_address(number), bytes, now});
-      std::array<std::uint8_t, kMaxDatagram> buffer;
-      const std::size_t size = tracker.poll_transmit(now, buffer).value().size;
-      request.cookie =
-          std::get<Reply>(decode(world.key().channel, ByteView{buffer}.first(size)).value()).cookie;
-    }
-  }
-  EXPECT_EQ(tracker.audience().viewers, 12 + 40);
-  EXPECT_NEAR(tracker.audience().served_share(), 12.0 / 13, 0.001);
-  EXPECT_LE(tracker.audience().shed, 8);
 }
 
 TEST(Attack, RequestsDrawOnlyTheirShareOfAnOriginsUplinkAndOthersStillJoin) {

@@ -1,6 +1,5 @@
 #include <gmock/gmock.h>
 
-#include "base/guest.h"
 #include "edge/tracker/roster.h"
 #include "tests/tracker/harness.h"
 
@@ -31,17 +30,6 @@ TEST(Candidates, AreMostlyNearButNotAll) {
   const double near = share_offered(world, asker, [](const Host& host) { return host.line.delay == 40ms; });
   EXPECT_GT(near, 0.6);
   EXPECT_LT(near, 0.9);
-}
-
-TEST(Candidates, AreNeverGuests) {
-  tracking::Roster roster{Random{1}, 10};
-  const Instant now{1h};
-  const Address browser{Address::loopback(0).ip, 1, true};
-  for (const Address& address : {guest_address(1), browser})
-    roster.hear(now, address, {.presence = {.receiving = true, .spare_lanes = 6}}, 2s);
-  const auto drawn = roster.draw(now, {.lowest = Reach::kBrowser}, 10);
-  ASSERT_EQ(drawn.size(), 1u);
-  EXPECT_EQ(drawn[0]->address, browser);
 }
 
 TEST(Candidates, HaveTheStreamAndMostlySpareUpload) {

@@ -1,7 +1,5 @@
 #include "edge/tracker/roster.h"
 
-#include "base/guest.h"
-
 namespace mixcast::tracking {
 namespace {
 
@@ -37,7 +35,7 @@ Member* Roster::find(const Address& address) {
 }
 
 bool Roster::has_room_at(const Address& address) const {
-  const auto found = sites_.find(site_for(address));
+  const auto found = sites_.find(site_of(address));
   return found == sites_.end() || found->second.members < kMostMembersPerSite;
 }
 
@@ -46,8 +44,8 @@ Member& Roster::hear(Instant now, const Address& from, const Request& request, D
   const auto [found, is_new] = index_.try_emplace(from, entries_.size());
   Entry& entry = is_new ? entries_.emplace_back() : entries_[found->second];
   if (is_new) {
-    entry.site = &sites_[site_for(from)];
-    entry.site->address = site_for(from);
+    entry.site = &sites_[site_of(from)];
+    entry.site->address = site_of(from);
     ++entry.site->members;
     entry.first_address = from;
   } else {
@@ -130,11 +128,6 @@ void Roster::note_offered(Member& member) {
 }
 
 int Roster::site_members(const Member& member) { return static_cast<const Entry&>(member).site->members; }
-
-Address Roster::site_for(const Address& member) const {
-  const auto caller = callers_.find(member);
-  return site_of(caller == callers_.end() ? member : caller->second);
-}
 
 int Roster::band_of(Duration round_trip) {
   return static_cast<int>(std::min<std::int64_t>(round_trip / kBandWidth, kBands - 1));
@@ -280,8 +273,7 @@ bool Roster::may_add(const Entry& entry, const std::vector<Member*>& drawn) {
   const auto same_site = [&](const Member* other) {
     return static_cast<const Entry*>(other)->site == entry.site;
   };
-  // Nobody can reach a guest, whatever it claims to have.
-  return !is_guest(entry.address) && std::ranges::find(drawn, &entry) == drawn.end() &&
+  return std::ranges::find(drawn, &entry) == drawn.end() &&
          std::ranges::count_if(drawn, same_site) < kMostDrawnPerSite;
 }
 

@@ -57,8 +57,6 @@ class Roster {
   Roster(Random random, int capacity);
 
   [[nodiscard]] Member* find(const Address& address);
-  // A guest counts for the site that its WebSocket comes from.
-  void note_caller(const Address& guest, const Address& caller) { callers_[guest] = caller; }
   // Whether the address's site may have one more member.
   [[nodiscard]] bool has_room_at(const Address& address) const;
   // Adds or updates a member, which is to be heard again within `heartbeat`.
@@ -138,7 +136,6 @@ class Roster {
     int last_band = kBands - 1;
   };
 
-  [[nodiscard]] Address site_for(const Address& member) const;
   static int band_of(Duration round_trip);
   static int pool_of(Rung rung, Supply supply, int reach, int band) {
     return ((rung * kSupplies + static_cast<int>(supply)) * kReaches + reach) * kBands + band;
@@ -168,7 +165,6 @@ class Roster {
   Census census_;
   Votes votes_;
   Rate net_rate_;
-  std::map<Address, Address> callers_;  // By guest, whose numbers have 16 bits.
   Rate net_cap_;
   int relays_ = 0;
   std::map<decltype(Address::ip), int> relays_by_ip_;

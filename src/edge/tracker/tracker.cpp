@@ -2,8 +2,6 @@
 
 #include <cmath>
 
-#include "base/guest.h"
-
 namespace mixcast {
 namespace {
 
@@ -304,10 +302,8 @@ void Tracker::dismiss(Instant now, const Address& member) {
   release_seat(now, member);
 }
 
-// A guest's address means something only here.
 void Tracker::tell_siblings(Instant now, Copy copy) {
-  if (!copy.browser.browser || is_guest(copy.browser) || !origin_.run() || !copies_.take(now, copy.browser))
-    return;
+  if (!copy.browser.browser || !origin_.run() || !copies_.take(now, copy.browser)) return;
   copy.secret = origin_.run()->siblings.secret;
   const Message message{std::move(copy)};
   for (const Address& sibling : origin_.run()->siblings.addresses) send(now, sibling, message);

@@ -86,7 +86,6 @@ class Tracker final : public Node {
   void set_wall_clock(Instant now, EventTime time) { origin_.set_wall_clock(now, time); }
   // Newcomers are told that the event has ended, if it has. Otherwise they wait for the next.
   void tell_latecomers() { origin_.tell_latecomers(); }
-  void note_caller(const Address& guest, const Address& caller) { roster_.note_caller(guest, caller); }
 
   // These are for a shard, which no origin announces to.
   void follow(Instant now, const EventState& event);

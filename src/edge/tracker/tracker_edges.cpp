@@ -1,6 +1,5 @@
 // What a Tracker does for edges: the link's trackers list them and refer joiners, and a shard's follows its
 // edge.
-#include "base/guest.h"
 #include "edge/tracker/tracker.h"
 
 namespace mixcast {
@@ -78,7 +77,7 @@ void Tracker::show_edge_list(Instant now, Member& member) {
 
 // Whether the viewer was sent on. The reply tells it the event, and does not take it for a member.
 bool Tracker::refer(Instant now, const Address& from, const Request& request, Reply& reply) {
-  if ((!reply.proven && !request.padded) || is_guest(from)) return false;
+  if (!reply.proven && !request.padded) return false;
   const bool is_member = roster_.find(from) != nullptr;
   Referral referral{request.token};
   if (config_.shard_relay) {

@@ -65,7 +65,7 @@ Vitals tracker_vitals(const Tracker& tracker, const AudienceSummary& all) {
        {"edges", "Edges that the tracker lists.", edges.size()},
        {"edges_room_viewers", "How many more joiners all edges would admit now.", edges_room},
        {"edges_sending_bytes_per_second", "What all edges send.", edges_sending},
-       {"audience_http_viewers", "Viewers outside the mesh, by HTTP or WebSocket.", all.http_viewers},
+       {"audience_http_viewers", "Viewers outside the mesh, by HTTP.", all.http_viewers},
        {"audience_viewers", "Viewers known to the tracker.", all.viewers},
        {"audience_browser_viewers", "Viewers that run in a browser.", stats.browsers},
        {"audience_receiving_viewers", "Viewers that have the stream.", all.receiving},

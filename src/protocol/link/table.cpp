@@ -1,7 +1,6 @@
 #include "protocol/link/table.h"
 
 #include "base/amplification.h"
-#include "base/guest.h"
 #include "protocol/link/timing.h"
 
 namespace mixcast::linking {
@@ -87,11 +86,10 @@ bool Table::is_linked(PeerId peer) const {
   return std::ranges::any_of(slots_, [&](const Slot& slot) { return slot.open && slot.peer.id == peer; });
 }
 
-// An origin serves each link of a guest before the mesh, and has set aside only one stream for it.
 bool Table::has_room_at_site(int index, const Address& address) const {
   const Address site = site_of(address);
   const bool is_there = places_.contains(index) && site_of(slots_[index].peer.address) == site;
-  return is_there || std::cmp_less(places_.held_by(site), is_guest(site) ? 1 : per_site_);
+  return is_there || std::cmp_less(places_.held_by(site), per_site_);
 }
 
 // A site's own links give way only when they have had their turn, or its hosts would push each other out
