@@ -7,12 +7,6 @@ namespace {
 
 Note time_note(EventTime ended) { return {NoteKind::kTime, ended.time_since_epoch() / 1ms}; }
 
-EventId event_of(const Path& folder, SegmentId number) {
-  const auto catalog = read_catalog(folder);
-  const StoredRun* run = catalog ? catalog->holder_of(number) : nullptr;
-  return run != nullptr ? catalog->events()[run->event].id : EventId{};
-}
-
 }  // namespace
 
 Recorder::Recorder(const OriginOptions& options, const OriginConfig& config, Publisher& publisher,
@@ -62,16 +56,23 @@ Result<> Recorder::store_end(EventTime ended) {
   standby::Member& member = publisher_.partnership()->member();
   const SegmentId last = member.state().stored.number;
   member.copier().note_term(time_note(ended));
-  member.copier().note_end(last, ended, event_of(options_.data, last));
+  member.copier().note_end(last, ended, event_of(last));
   return write_end(last, ended);
+}
+
+// With partners the loop must not wait for a large folder to be listed.
+EventId Recorder::event_of(SegmentId last) const {
+  if (!lone_past_) return publisher_.partnership()->member().state().stored.event;
+  const auto catalog = read_catalog(options_.data);
+  const StoredRun* run = catalog ? catalog->holder_of(last) : nullptr;
+  return run != nullptr ? catalog->events()[run->event].id : EventId{};
 }
 
 void Recorder::write_end_time(EventTime ended) { write_note(options_.data, time_note(ended)).or_else(warn); }
 
 Result<> Recorder::write_end(SegmentId last, std::optional<EventTime> ended) {
   if (last == 0) return {};
-  const Note note =
-      ended ? end_note(last, *ended, event_of(options_.data, last)) : Note{NoteKind::kEnd, last};
+  const Note note = ended ? end_note(last, *ended, event_of(last)) : Note{NoteKind::kEnd, last};
   if (const Result<> written = write_note(options_.data, note); !written)
     return fail("the event has ended, but the archive does not say so: {}", written.error());
   KeyMark::note_end(options_.key_file, channel_, last);

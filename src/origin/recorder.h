@@ -25,6 +25,7 @@ class Recorder {
 
  private:
   void link_to_past(Segment& first);
+  [[nodiscard]] EventId event_of(SegmentId last) const;
   [[nodiscard]] const Announcer& announcer() const { return publisher_.origin().announcer(); }
 
   const OriginOptions& options_;

@@ -125,6 +125,16 @@ TEST(Failover, SchedulesThatLoseEveryDiskOfASegmentFailTheExportIfATraceIsLeft) 
   EXPECT_FALSE(any_breaks({35000482, 35001168, 35001826, 40000737, 43001088}, Promise::kExportProved));
 }
 
+TEST(Failover, ABackupThatOnlyPreparedForATermDoesNotSealItWithCopies) {
+  EXPECT_FALSE(any_breaks({92003312}, Promise::kExportProved));
+}
+
+TEST(Failover, AnEndInTheMiddleOfHarshFaultsBreaksNoPromise) {
+  for (int seed = 7000; seed < 7025; ++seed)
+    EXPECT_THAT(run_ending_schedule(seed)->checkers.violations(), IsEmpty())
+        << "mixcast-lab failover --ends --count 1 --seed " << seed;
+}
+
 // No tracker or viewer has ever heard of that segment.
 TEST(KnownIssue, SchedulesThatLoseEveryDiskOfASegmentAndEtcdCanExportWithoutIt) {
   known_issue([] { EXPECT_FALSE(any_breaks({35001264, 35001711}, Promise::kExportProved)); });

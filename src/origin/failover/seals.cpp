@@ -44,14 +44,14 @@ void Seals::open(Term term, Witness known, bool fenced) {
     open(earlier, known, false);
 }
 
-// One note shows a stretch that is lacking, however far that grows.
+// One note shows a stretch that is lacking, however far its run grows.
 void Seals::note_seen(Witness segment, Term term) {
   const Numbers& taken = copier_.shelf().taken();
   if (!copier_.shelf().lacks(segment.number)) return;
   const auto shows_it = [&](const Note& each) {
     const auto [low, high] = std::minmax(each.number, segment.number);
     return each.kind == NoteKind::kSeen && each.term == term && copier_.shelf().lacks(each.number) &&
-           !intersects(taken, from_to(low, high));
+           !is_new_term(low, high) && !intersects(taken, from_to(low, high));
   };
   if (std::ranges::none_of(notes().of_terms, shows_it))
     copier_.note_term(about(NoteKind::kSeen, segment, term));
@@ -74,8 +74,8 @@ void Seals::seal_past_terms(const View& view) {
     const bool is_unused = only_prepared_.contains(note.term);
     if (note == began(note.term) && !is_unused && !notes().find(NoteKind::kSeal, note.term)) {
       Witness last = copier_.shelf().last_of(note.term);
-      // After a restart, only that note shows that we never stood.
-      if (last.number == 0 && notes().find(NoteKind::kOver, note.term)) continue;
+      // After a restart, only that note shows that we never stood. The segments may be copies.
+      if (notes().find(NoteKind::kOver, note.term)) continue;
       // The disk may know that it has lost the term's last segments.
       for (const SegmentId number : notes().reached) {
         if (number > last.number && !contains(copier_.shelf().held(), number)) last = {number};
@@ -134,6 +134,9 @@ void Seals::watch_contact(const View& view) {
   } else if (view.own.acts() && is_silent && !std::ranges::all_of(view.partners, is_alive)) {
     copier_.note_term(until_etcd_answers_.emplace(cut_off));
   }
+  if (view.own.role == Role::kDeposed && !std::ranges::any_of(view.partners, is_alive) &&
+      notes().cuts_off().empty() && !copier_.has_unstored(NoteKind::kCutOff))
+    copier_.note_term(cut_off);
   if (!view.completeness.is_level_with_all()) return;
   until_etcd_answers_.reset();
   for (const Note& note : notes().cuts_off()) {

@@ -47,8 +47,11 @@ void Keeper::succeed_last_writer() {
   const auto is_its = [&](const File& each) {
     return parse_chunk_name(each.path).value_or(ChunkName{salt_}).salt == last;
   };
-  if (const auto file = std::find_if(found_.rbegin(), found_.rend(), is_its); file != found_.rend())
+  if (const auto file = std::find_if(found_.rbegin(), found_.rend(), is_its); file != found_.rend()) {
     seal_kept(file->path);
+    if (const auto held = cuts_in(file->path))
+      commits_.push_back({.file = file->path, .held = *held, .closes_file = true});
+  }
   Bytes salt(sizeof(Salt));
   Writer{salt}.u64(static_cast<std::uint64_t>(salt_));
   std::ignore = Disk{}.write(Fd{::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644)}, 0, salt);
