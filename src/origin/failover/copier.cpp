@@ -85,7 +85,9 @@ void Copier::handle(Instant /*now*/, const Room& room) {
 
 std::optional<Output> Copier::poll(Instant now, std::optional<Rate> rate) {
   shelf_.advance(now);
-  if (auto write = shelf_.poll_write()) return std::move(*write);
+  // A crash between two writes must not leave a disk that passes for level.
+  const bool notes_first = now >= may_note_ && has_unstored(NoteKind::kSeen);
+  if (auto write = notes_first ? std::nullopt : shelf_.poll_write()) return std::move(*write);
   if (const auto note = now >= may_note_ ? missing_note() : std::nullopt) {
     may_note_ = kNever;
     return *note;

@@ -101,8 +101,17 @@ void Seals::note_lacking(const View& view) {
         copier_.shelf().lacks(number))
       copier_.note_term(about(NoteKind::kSeen, newest, state.term));
   }
-  if (view.completeness.lags())
-    note_seen(view.completeness.known(), view.own.acts() ? 0 : view.own.highest_term);
+  if (!view.completeness.lags()) return;
+  const Witness newest = view.completeness.known();
+  const Term term = view.own.acts() ? 0 : view.own.highest_term;
+  note_seen(newest, term);
+  // A backlog that has all come is written in parts, and the first of them settles the earlier notes.
+  const bool is_unwritten =
+      !copier_.shelf().lacks(newest.number) && newest.number > copier_.shelf().stored().number;
+  if (is_unwritten && newest.born > noted_backlog_ + kFresh) {
+    noted_backlog_ = newest.born;
+    copier_.note_term(about(NoteKind::kSeen, newest, term));
+  }
 }
 
 // etcd tells of every election, unless it has been wiped or rolled back. Then only the partners can.

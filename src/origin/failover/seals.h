@@ -55,6 +55,7 @@ class Seals {
   // If such a term turns out to have run, it did so on a disk that this one has replaced.
   std::set<Term> only_prepared_;
   std::map<Address, std::pair<SegmentId, Instant>> last_words_;
+  EventTime noted_backlog_;
   // Of etcd's last answer.
   std::optional<std::int64_t> revision_;
   Instant confirmed_ = kLongAgo;
