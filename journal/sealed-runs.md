@@ -1,24 +1,67 @@
-# Can closed terms replace the mark `incomplete`?
+# Each event proves itself whole
 
-An export fails for a broken chain, for a gap behind a term that its own disk has not closed, for a missing vouch, or for the archive-wide mark. The
-aim is that each event proves itself without the mark. Before deleting it, the proof was run with and without it (simulated:
-`mixcast-lab failover --harsh --count 5000 --seed 720000`, with the editor from before origin/join).
+## The problem
 
-| Proof | Schedules with an export that succeeds and lacks a published frame |
+The proof worked on the whole archive in the order of its numbers, which is not the order of time once a server has missed a term. So it decoded terms and
+dates from numbers in 11 places, and the writer had a second set of rules for where events begin. Beside it stood an archive-wide mark, `incomplete`, which any
+break in the input set until every partner had been heard. docs/spec/recording.md has the rules that replaced both.
+
+## Options
+
+All figures are simulated, with `mixcast-lab failover --harsh --count 5000 --seed 720000`. The first three rows had the editor from before origin/join.
+
+| Proof | Schedules in which a vouched export lacks a published frame | Exports that succeed |
+| --- | --- | --- |
+| The chain and the mark | 3 | 96,092 |
+| The chain alone | 198 | not counted |
+| The chain, and no vouch while the disk lags | 3 | 112,823 |
+| **A catalog by time, and notes for what is lacking** | 3 | 110,475 |
+
+The third row was not enough, because an ended event needs no vouch. So what a server knows itself to lack is now a note (`seen`), and so is a time in which it
+may have been replaced (`cutoff`). Unlike the mark, a note fails an export only where the stream has a gap or ends early, and only in its own event.
+
+Editing each event apart would have been simpler still. It was dropped unbuilt: an overrun overlaps the next event, and a wrong clock splits one, and only the joiner sees either.
+
+## The differences on those 5,000 schedules
+
+34a37e05 broke a promise in 14, and the first version of the new proof in 16.
+
+| Kind | Seeds | Cause |
+| --- | --- | --- |
+| Both: every disk of a segment is gone | 720675, 721463, 724717 | etcd is wiped too, so no trace is left. |
+| Both: a moment twice, a frame lacking, or a guessed seam | 10 seeds | The joiner or the viewer, and not the proof. |
+| Only the old | 723815 | A viewer played a moment twice. The proof has no part in that. Segments no longer wait for a mark, so the schedule took another course. |
+| Only the new: a note came late | 721947, 723684 | A returning server stored its partner's notes before it noted what it lacked. It did not vouch, so a real export failed. `seen` now goes first. |
+| Only the new: a false alarm | 721828 | A run that followed no segment passed for blind, though etcd had shown the term before it. Mended. |
+
+Those schedules have no End, so `--ends` was added. On 5,000 of them the old proof let 193,552 exports succeed and the new one 217,288, 12% more. Neither let an ended event pass without a frame.
+But the new one broke three schedules that the old one held:
+
+- **4250:** a successor vouched beside an origin whose segments it had never seen. The vouch now needs all that any partner is known to have. That gives back a part of the gain.
+- **1951:** a whole event lay between two writes to etcd. An end that its holder has not confirmed now leaves a `cutoff`.
+- **1445** still breaks the checker, which asks for a hole even where nobody vouches.
+
+## Wrong guesses
+
+- "An answer from etcd settles a `cutoff`." Only if it shows that nobody else was elected. Ordinary seed 111 found that.
+- "A server that is still reading its archive need note nothing." 14 of 400 harsh schedules refuted it.
+- "A missing number beyond an end is another event's." In format 3 a later lone show's end can lie between. Running the retention tests on format 3 found two such losses.
+- "One note for each lacking stretch is enough." A copy passes that note before the next is stored, so the next now goes to the disk first.
+- "The catalog will save many lines." The chain, the mark and the events' counting had about 830, and the catalog, proof and converter have 950.
+
+Fresh seeds also found a fault that both proofs had (92003312): a restored backup sealed a term that it had only prepared for, because it held copies of that term's segments.
+
+## What remains
+
+Two histories leave the same evidence in each of these, so any rule is wrong for one of them.
+
+| Open bug | The other history |
 | --- | --- |
-| With the mark, at 014d2145 | 3 |
-| With the mark, which etcd's confirmation now clears after a break | The same 3 |
-| Without the mark | 198 |
-| Without the mark, and no vouch while the disk lags or a copy is lacking | 5 |
+| An export succeeds without video whose only disk is gone, after a snapshot or with etcd wiped. | A crash at the snapshot's moment; a first start. |
+| A successor's export fails while the old primary is dead, after late input or a gap. | That primary is cut off, and publishes with leave or by order. |
+| The event after a cleared rehearsal fails, or the first in a new folder, or one after a blind takeover. | Disks were lost in the middle of this event. |
+| A wrong clock doubles or splits an event. | The same video was shown twice. |
+| An export succeeds without input that only a cut-off standby holds. | The standby died. Its missing seal is now named. |
 
-- **The three** (720675, 721463, 724717) lose every disk that had the show's beginning, and etcd is wiped.
-- **The other 195** all go once the vouch is stricter. A server vouches when copies have reached its memory, or when it acts, and has left it to the mark to say
-  that its disk lacks something. So the mark has two jobs, and this one belongs to the vouch.
-- **The two more** (720174, 720702) came from another change, which only the last row had. A new origin also opens the term of its newest segment, and that
-  had been changed from the term of the number to the term in the record. After a handover the two differ, and the number's is the one that may have gone on.
-  With that undone, both hold without the mark. So a proof by runs must also know which run a run follows.
-
-Without the mark, 17% more of the exports that the simulator tries would succeed (112,823 against 96,092).
-
-The mark stays for now, because these schedules have no Ends. For an ended event no vouch is asked, so
-there the mark is all that stands for a lagging disk.
+One has a fix that is not built. A server that missed a term, and runs alone 27 h 47 min later, uses that term's numbers. Only numbers that give each run a range of its own
+mend that, and they change the wire. Until then an export fails where the two shows meet. Choosing a run's first number also still compares numbers with the clock.
