@@ -148,6 +148,22 @@ TEST_F(HttpStream, KeepsRoomForThoseWhoCannotReachTheMesh) {
   EXPECT_EQ(open("confined=1", 3)->response.status, 503);
 }
 
+TEST_F(HttpStream, TheNewestStreamGoesWhenStreamsHaveOutgrownTheirShareOfAnOrigin) {
+  site_.set_bandwidth({}, Rate::kbps(2500));
+  add({10});
+  const auto older = open("confined=1", 1);
+  wait(1s);
+  const auto newer = open("confined=1", 2);
+  site_.set_bandwidth({}, Rate::kbps(1500));
+  wait(1s);
+  EXPECT_FALSE(newer->ended);
+  site_.set_bandwidth({}, Rate::kbps(1200));
+  wait(1s);
+  wait(1s);
+  EXPECT_TRUE(newer->ended);
+  EXPECT_FALSE(older->ended);
+}
+
 TEST_F(HttpStream, ASiteThatHoldsMostStreamsGivesWay) {
   site_.set_bandwidth(Rate::kbps(2500));
   add({10});

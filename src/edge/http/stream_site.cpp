@@ -18,6 +18,9 @@ using Standing = tracking::Door::Standing;
 constexpr Duration kJoining = 12s;
 // For the rungs' rates.
 constexpr Duration kLadderPeriod = 2s;
+// If an encoder's rate rises, streams beside an origin's mesh may outgrow their share by this. Then the
+// newest goes.
+constexpr double kMostGrowth = 1.5;
 constexpr Duration kRetry = 1s;
 // For which a seat outlasts its stream, or a request that has to be repeated.
 constexpr Duration kSeatGrace = 3s;
@@ -86,6 +89,10 @@ void StreamSite::tick(Instant now, EventTime wall_clock) {
   const bool tells = now - ladder_told_ >= kLadderPeriod;
   if (tells) ladder_told_ = now;
   assign_rungs(tells);
+  if (for_confined_ > Rate{} && stats(now).lasting_rate > for_confined_ * kMostGrowth) {
+    const auto opened = [](const auto& each) { return each.second.opened; };
+    dismiss(std::ranges::max_element(clients_, {}, opened)->first, full());
+  }
   release(now);
   if (event_) send_to_all(stream::clock_frame(event_->time(now)));
 }
