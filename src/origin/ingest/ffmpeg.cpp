@@ -71,8 +71,8 @@ Result<> run_to_end(Command ffmpeg, Stage& stage, const std::string& input = "la
 Result<> play_file(const std::string& path, Stage& stage) {
   const TrackSelection tracks = select_tracks(path);
   const std::string input = "file:" + path;
-  return run_to_end(ffmpeg({tracks.input_options, {"-re", "-i", input}, tracks.output_options}), stage, input,
-                    tracks.news);
+  return run_to_end(ffmpeg({tracks.input_options, {"-re", "-i", input}, tracks.output_options}, tracks.lead),
+                    stage, input, tracks.news);
 }
 
 Result<> play_test_pattern(Stage& stage) {

@@ -10,14 +10,15 @@ Words split(const std::string& text) {
   return {std::istream_iterator<std::string>{stream}, {}};
 }
 
-Command ffmpeg(std::initializer_list<Words> parts) {
+Command ffmpeg(std::initializer_list<Words> parts, Duration lead) {
   Command command{.words = split("ffmpeg -nostdin -hide_banner -loglevel error")};
   for (const Words& part : parts) command.words.insert(command.words.end(), part.begin(), part.end());
   // By default the muxer holds audio for 350 ms, and waits up to 10 s for a stream that lags. A frame that
   // states its length can be shown without waiting for the next one.
   const Words output = split(
-      "-f mpegts -flush_packets 1 -muxdelay 0 -max_interleave_delta 50000 -omit_video_pes_length 0 "
-      "-pes_payload_size 0 pipe:1");
+      fmt::format("-f mpegts -flush_packets 1 -muxdelay 0 -max_interleave_delta {} -omit_video_pes_length 0 "
+                  "-pes_payload_size 0 pipe:1",
+                  lead / 1us));
   command.words.insert(command.words.end(), output.begin(), output.end());
   return command;
 }

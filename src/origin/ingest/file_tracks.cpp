@@ -55,6 +55,8 @@ class Selector {
   [[nodiscard]] TrackSelection finish() const {
     TrackSelection selection{split(lacks_pts_ && copies_video_ ? "-fflags +genpts" : ""),
                              split(options_ + program_options())};
+    // Audio that overtook the first converted picture would come before the first keyframe, and be lost.
+    if (has_video_ && !copies_video_) selection.lead = 2s;
     if (!left_out_.empty()) {
       selection.news.push_back(
           fmt::format("left out the file's track(s) {}: only its first video and its audio are sent",

@@ -9,6 +9,7 @@ struct TrackSelection {
   Words input_options;
   Words output_options;
   Words news;  // What is left out or converted, for the organizer.
+  Duration lead = kUsualLead;
 };
 
 // All of a file's programs, or else its first video, and all its audio. What MPEG-TS cannot carry as it is,
