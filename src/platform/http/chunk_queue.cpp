@@ -40,8 +40,10 @@ std::optional<ChunkQueue::Chunk> ChunkQueue::pop() {
   chunks_.pop_front();
   // A thread that is behind makes fewer and longer writes, and so catches up.
   std::shared_ptr<Bytes> joined;
-  for (; chunk.bytes && chunk.bytes->size() < kLongWrite && !chunks_.empty() && chunks_.front().bytes;
-       chunks_.pop_front()) {
+  const auto can_follow = [&](const Chunk& next) {
+    return chunk.bytes && chunk.bytes->size() < kLongWrite && next.bytes && next.latest >= chunk.latest;
+  };
+  for (; !chunks_.empty() && can_follow(chunks_.front()); chunks_.pop_front()) {
     if (!joined) chunk.bytes = joined = std::make_shared<Bytes>(*chunk.bytes);
     joined->insert(joined->end(), chunks_.front().bytes->begin(), chunks_.front().bytes->end());
   }
