@@ -68,6 +68,23 @@ TEST_F(Pieces, NeitherSignatureHoldsInAnotherRung) {
   }
 }
 
+TEST_F(Pieces, AViewerThatHasVerifiedAPieceMakesItsLostSealsAnew) {
+  add(100, 100);
+  const Body body = next(2);
+  const Seals seals = seal_rows(channel.in(2), key, body.header(), body);
+  HeldSegment held{channel.in(2), body.header(), now};
+  held.set_signed_root(seals.root);
+  const SealedRow& came = seals.rows.at(wire::kLanes);
+  held.add({.header = body.header(), .lane = came.lane, .seal = came.seal, .row = came.row}, {});
+  held.set_body(body);
+  held.complete_seals(channel.in(2), came.lane);
+
+  wire::Coded packet;
+  ASSERT_TRUE(held.sealed(came.lane, 1, packet));
+  EXPECT_TRUE(std::ranges::equal(packet.seal, seals.rows.at(0).seal));
+  EXPECT_TRUE(std::ranges::equal(packet.row, seals.rows.at(0).row));
+}
+
 TEST_F(Pieces, TheRungChangesOnlyAtALaterSwitchPoint) {
   for (const SegmentId id : {100, 100, 101, 105}) add(id, 50, id != 101);
   unpacker.play(now, next(2), {}, now, {});

@@ -65,6 +65,14 @@ TEST_F(Choosing, AViewerClimbsOnlyWhenTheRungAdmitsIt) {
   EXPECT_EQ(after(Level::kAdmissionPeriod).rung, 1);
 }
 
+TEST_F(Choosing, InARoughMeshAClimberMustBringAllThatItTakes) {
+  facts.rough = true;
+  facts.uplink = Rate::kbps(8500);
+  EXPECT_EQ(after(30s).rung, 2);
+  facts.uplink = Rate::kbps(10'000);
+  EXPECT_EQ(after(1s).rung, 1);
+}
+
 TEST_F(Choosing, OnlyADownlinkBelowTheRungsRateGivesUpThePicture) {
   std::ignore = after(1s);
   chooser.note_downlink(now, Rate::kbps(2600), false);

@@ -51,6 +51,14 @@ TEST_F(Steered, AnEmptyRungAdmitsACrowdInParts) {
   EXPECT_EQ(after(0s)[2].admitted, 1);
 }
 
+TEST_F(Steered, TheTopRungFillsFromTheStrongestUplinkDown) {
+  seat(2, 1000, 1000, 12000);
+  EXPECT_GT(after(5s)[1].price, Rate::kbps(11'500));
+  seat(1, 100, 11000, 12000);
+  seat(2, 900, 1000, 12000);
+  EXPECT_LT(after(1s)[1].price, Rate::kbps(10'500));
+}
+
 TEST_F(Steered, TheBaseRungCarriesLanesOfTheTopOnlyFromWhatItCanSpare) {
   seat(1, 80, 7400, 8000);
   seat(2, 920, 1000, 6000);

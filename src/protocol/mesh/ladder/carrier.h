@@ -31,6 +31,8 @@ class Carrier {
   [[nodiscard]] Instant since() const { return since_; }
   // Whether it has evicted its receivers, and so cannot be used again.
   [[nodiscard]] bool spent(Instant now) const { return now - since_ >= kDrain && load_ == Load::kDraining; }
+  // Whether it is about to evict receivers who have not moved.
+  [[nodiscard]] bool is_still_needed(Instant now) const { return spent(now + kDrain / 2) && !spent(now); }
   // The part of the uplink and the seats that it may claim against the rung that is watched.
   [[nodiscard]] double claim(Instant now) const;
 

@@ -54,13 +54,10 @@ Move::Progress Move::advance_cut_over(Instant now, const Playback& playback) {
     if (!cut_ && piece->header().keyframe && piece->born() > began_) cut_ = {serial, piece->born()};
   }
   if (!cut_) return now - began_ > 2 * kLongestApproach ? Progress::kFailed : Progress::kApproaching;
-  if (reason_ != SwitchReason::kRoom)
-    return now - cut_->born > playback.deadline() ? Progress::kFailed : Progress::kReady;
-  if (swarm_->store().last_in_row(cut_->serial) != nullptr && swarm_->lanes().supplied())
-    return Progress::kReady;
+  const bool lasts = reason_ != SwitchReason::kRoom || swarm_->lanes().supplied();
+  if (swarm_->store().last_in_row(cut_->serial) != nullptr && lasts) return Progress::kReady;
   // To go back takes about as long as to go on, so it does that only if the new rung has no places.
-  const Duration patience =
-      swarm_->lanes().supplied() ? playback.delay() + tuning::kLiveAge : playback.delay() / 2;
+  const Duration patience = lasts ? playback.delay() + tuning::kLiveAge : playback.delay() / 2;
   return now - cut_->born > patience ? Progress::kFailed : Progress::kApproaching;
 }
 

@@ -17,6 +17,8 @@ constexpr double kMarginToFinish = 0.9;
 constexpr double kMarginOfShortBuffer = 1.5;
 // Two rungs overlap only for seconds.
 constexpr double kMarginOfBoth = 1.3;
+// In streams of upload.
+constexpr double kOwnWay = 1.6;
 // Estimates of an uplink wander by about this much, and dip further for some seconds.
 constexpr double kIncumbency = 1.12;
 constexpr Duration kDip = 4s;
@@ -77,6 +79,8 @@ void RungChooser::note_switch(Instant now, Rung from, Rung to) {
   earned_ = now;
   const bool down = from != kWholeStream && to > from;
   if (!down) rest_ = 0ms;
+  // It has taken the rung that fits what it measured, so to try a higher one now would only flood the line.
+  if (!down && downlink_) downlink_until_ = now + downlink_memory_;
   rest_until_ = now + (down && !entering_ ? kRestAfterStepDown : kSettling);
 }
 
@@ -148,13 +152,17 @@ Rung RungChooser::choose_carried(const Facts& facts, Rung carried) const {
     draw = std::fmod(draw * 61, 1.0);
     const Level::Terms& terms = facts.level[rung];
     const double slack = rung == carried ? kIncumbency * kIncumbency : 1;
-    const bool whole = rung > facts.watched;
-    const Rate taken = terms.rate * (whole ? 1 : 1.0 / wire::kLanes);
-    const bool able = *facts.uplink * slack >= least_uplink_to_carry(terms.rate, whole) &&
-                      may_carry_both(facts.level[facts.watched].rate, taken);
-    if (rung != facts.watched && able && draw < terms.carriers * slack) return rung;
+    if (draw < terms.carriers * slack && can_carry(facts, rung, slack)) return rung;
   }
   return kWholeStream;
+}
+
+bool RungChooser::can_carry(const Facts& facts, Rung rung, double slack) const {
+  const bool whole = rung > facts.watched;
+  const Rate rate = facts.level[rung].rate;
+  return rung != facts.watched &&
+         facts.uplink.value_or(Rate{}) * slack >= least_uplink_to_carry(rate, whole) &&
+         may_carry_both(facts.level[facts.watched].rate, rate * (whole ? 1 : 1.0 / wire::kLanes));
 }
 
 bool RungChooser::troubled() const { return pressure_ > kLeastPatience * 2 / 3; }
@@ -187,6 +195,11 @@ Rung RungChooser::for_downlink(const Facts& facts) const {
 Rung RungChooser::earned(const Facts& facts) const {
   return highest(facts.level, [&](Rung rung) {
     const double uplink = facts.uplink.value_or(Rate{}).to_kbps() + Level::kTieBreak.to_kbps() * luck_;
+    // A rung that lives on carriers has no slack for a rough mesh, so there a climber must bring all that it
+    // takes.
+    const bool pays_its_way =
+        facts.level[rung].price <= Level::kTieBreak || uplink >= facts.level[rung].rate.to_kbps() * kOwnWay;
+    if (facts.rough && rung < facts.watched && rung != facts.approached && !pays_its_way) return false;
     return uplink * (rung == facts.watched || rung == facts.approached ? kIncumbency : 1) >=
            facts.level[rung].price.to_kbps();
   });

@@ -21,6 +21,7 @@ class RungChooser {
     bool playing = false;
     bool lacking = false;  // A lane has no supplier, and is sold out.
     bool behind = false;   // A piece is long overdue, though newer ones come.
+    bool rough = false;    // It is a browser, or its neighbors meet late pieces.
   };
   struct Choice {
     Rung rung = kWholeStream;
@@ -45,6 +46,7 @@ class RungChooser {
   [[nodiscard]] Choice choose(Instant now, const Facts& facts);
   // `carried` is the one that it carries now. kWholeStream stands for none.
   [[nodiscard]] Rung choose_carried(const Facts& facts, Rung carried) const;
+  [[nodiscard]] bool can_carry(const Facts& facts, Rung rung, double slack = 1) const;
   [[nodiscard]] bool pinned(const Ladder& ladder) const { return find_rung(ladder, wish_.name).has_value(); }
   // Whether only a lack of room keeps it from a higher rung.
   [[nodiscard]] bool climbing() const { return climbing_; }

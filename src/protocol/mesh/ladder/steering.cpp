@@ -29,7 +29,7 @@ constexpr int kUnseenJoiners = 50;
 // Carriers are called at once, and let go at this share of the able a second.
 constexpr double kRelease = 0.01;
 // In one admission period a rung takes so many climbers, and so many more for each host that has it.
-constexpr double kLeastGrowth = 16;
+constexpr double kLeastGrowth = 32;
 constexpr double kGrowth = 1;
 // Shares of viewers that lack a lane. Churn alone keeps it above zero.
 constexpr double kShort = 0.06;
@@ -96,6 +96,12 @@ struct Steering::Audience {
       demanded += demand(i, base);
     }
     return supplied / demanded;
+  }
+  // The viewers who would watch this rung if they could, or one.
+  [[nodiscard]] int wanting(std::size_t i) const {
+    int count = all.viewers;
+    for (std::size_t lower = i + 1; lower < rungs.size(); ++lower) count -= census.rungs[lower].limited;
+    return std::max(count, 1);
   }
   // The mean bitrate if all may have this rung.
   [[nodiscard]] double cost(std::size_t i) const {
@@ -189,9 +195,11 @@ void Steering::set_prices(double affordable, const Audience& audience) {
                                     : (affordable - audience.cost(below)) /
                                           std::max(audience.rate(i) - audience.rate(below), 1.0);
     terms.rate = audience.rungs[i].rate;
-    terms.price = i >= base_ ? Rate{} : price_for(share, audience.census);
-    terms.admitted =
-        admitted(i, std::round(share * audience.all.viewers) - audience.census.rungs[i].viewers, audience);
+    // A rung fills from the strongest uplink down, so the price asks only about as many as it can take next.
+    const int viewers = audience.census.rungs[i].viewers;
+    const double next = (viewers + std::max(kLeastGrowth, kGrowth * viewers)) / audience.wanting(i);
+    terms.price = i >= base_ ? Rate{} : price_for(std::min(share, next), audience.census);
+    terms.admitted = admitted(i, std::round(share * audience.all.viewers) - viewers, audience);
     if (!terms.live) terms.price = Level::kUnaffordable;
     if (terms.live) below = std::min(i, base_);
   }

@@ -24,6 +24,9 @@ constexpr int kSureWindows = 3;
 // With so much upload a viewer earns the top rung, and can carry a lower one.
 constexpr double kTopStreamsWorthFinding = 2;
 
+// A mesh of clean lines and even frames stays below this age.
+constexpr Duration kRoughPeak = 550ms;
+
 double luck_of(PeerId self) { return Random{static_cast<std::uint64_t>(self)}.unit(); }
 
 // A Move or a Carrier.
@@ -134,14 +137,16 @@ void Switcher::keep_all(Instant now, const Level& level, Playback& playback, Joi
 RungChooser::Facts Switcher::facts(Instant now, const Level& level, const Playback& playback) const {
   const Uplink& uplink = watched_->exchange().uplink();
   const bool begun = playback.playing() && playback.played() > 0;
-  return {.level = level,
-          .watched = watched_->rung(),
-          .approached = move_ ? move_->swarm().rung() : kWholeStream,
-          .uplink = uplink.unmeasured() ? std::nullopt : std::optional{uplink.capacity()},
-          .receiving = watched_->store().last_verified() != kLongAgo,
-          .playing = begun && now - playback.played_at() < kBehind,
-          .lacking = watched_->lacking(),
-          .behind = falls_behind(now, playback)};
+  return {
+      .level = level,
+      .watched = watched_->rung(),
+      .approached = move_ ? move_->swarm().rung() : kWholeStream,
+      .uplink = uplink.unmeasured() ? std::nullopt : std::optional{uplink.capacity()},
+      .receiving = watched_->store().last_verified() != kLongAgo,
+      .playing = begun && now - playback.played_at() < kBehind,
+      .lacking = watched_->lacking(),
+      .behind = falls_behind(now, playback),
+      .rough = watched_->exchange().in_browser() || playback.jitter_buffer().neighbors_peak() > kRoughPeak};
 }
 
 void Switcher::choose(Instant now, const Level& level, Playback& playback, Joiner& joiner) {
@@ -166,7 +171,7 @@ void Switcher::choose(Instant now, const Level& level, Playback& playback, Joine
       choice.reason != SwitchReason::kRoom || (playback.has_reserve() && !downlink_.strained());
   if (moves && !move_ && prepared) begin_move(now, choice, level);
   if (move_) return advance_move(now, playback, joiner);
-  carry(now, chooser_.choose_carried(facts, presence().carried));
+  carry(now, facts);
 }
 
 // A second swarm that fills the downlink goes before the picture suffers, without waiting for a measurement.
@@ -229,7 +234,7 @@ void Switcher::advance_move(Instant now, Playback& playback, Joiner& joiner) {
   // The old swarm still repairs, and a picture that waits a moment is better than one that skips.
   if (progress == Move::Progress::kReady) playback.aim_at(&move.swarm().store(), move.reason(), kBehind);
   if (progress != Move::Progress::kFailed) return;
-  if (move.reason() == SwitchReason::kChoice || move.reason() == SwitchReason::kDownlink)
+  if (move.reason() == SwitchReason::kChoice)
     return jump(now, {move.swarm().rung(), move.reason()}, playback, joiner);
   chooser_.note_failed_move(now);
   withdraw(now, "late");
@@ -241,11 +246,17 @@ void Switcher::withdraw(Instant now, [[maybe_unused]] std::string_view reason) {
   drain(now, take_swarm(now, rung));
 }
 
-void Switcher::carry(Instant now, Rung rung) {
+void Switcher::carry(Instant now, const RungChooser::Facts& facts) {
+  Rung rung = chooser_.choose_carried(facts, presence().carried);
   // Its own picture comes first, and may need the seats.
   if (chooser_.troubled() || played_ != &watched_->store())
     may_carry_ = std::max(may_carry_, now + kCarryRest);
   if (now < may_carry_) rung = kWholeStream;
+  // Receivers who have found no other supplier keep it in the rung that it has climbed from.
+  const Rung left = carrier_ && carrier_->is_still_needed(now) ? carrier_->swarm().rung() : kWholeStream;
+  if (now >= may_carry_ && now - switched_ < kCarryRest && left > watched_->rung() &&
+      chooser_.can_carry(facts, left))
+    rung = left;
   const Carrier::Load load = rung > watched_->rung() ? Carrier::Load::kWhole : Carrier::Load::kLanes;
   if (!carrier_) {
     if (rung != kWholeStream) carrier_.emplace(now, take_swarm(now, rung), load);

@@ -51,7 +51,7 @@ class Switcher {
   void begin_move(Instant now, RungChooser::Choice choice, const Level& level);
   void advance_move(Instant now, Playback& playback, Joiner& joiner);
   void withdraw(Instant now, std::string_view reason);
-  void carry(Instant now, Rung rung);
+  void carry(Instant now, const RungChooser::Facts& facts);
   // The swarm that it has in that rung beside the watched one, or else a new one.
   [[nodiscard]] std::unique_ptr<Swarm> take_swarm(Instant now, Rung rung);
   // Returns the swarm that it has watched until now.
