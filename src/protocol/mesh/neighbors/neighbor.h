@@ -67,6 +67,10 @@ class PerNeighbor {
     const auto& slot = slots_[neighbor.id.link];
     return slot.owner == neighbor.id ? slot.value : fresh;
   }
+  // For a neighbor that has left this rung, and may come back over the same link.
+  void forget(NeighborId id) {
+    if (slots_[id.link].owner == id) slots_[id.link].value = T{};
+  }
 
  private:
   // Not a std::pair, which Clang cannot default-construct for a T that is nested in the holder of this.
