@@ -2,7 +2,8 @@
 
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/detached.hpp>
-#include <fstream>
+#include <cinttypes>
+#include <cstdio>
 
 #include "platform/http/chunk_queue.h"
 #include "platform/http/guard.h"
@@ -109,9 +110,13 @@ void Worker::measure_cpu() {
   timespec clock{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &clock);
   // Waiting for a core counts too, since other threads share it.
-  std::int64_t ran_ns = 0;
   std::int64_t waited_ns = 0;
-  std::ifstream{"/proc/thread-self/schedstat"} >> ran_ns >> waited_ns;
+  std::FILE* stat = std::fopen("/proc/thread-self/schedstat", "re");
+  if (stat == nullptr && (errno == EMFILE || errno == ENFILE)) return;  // The next sample covers this time.
+  if (stat != nullptr) {
+    if (std::fscanf(stat, "%*s %" SCNd64, &waited_ns) != 1) waited_ns = 0;
+    std::fclose(stat);
+  }
   const Duration cpu_time = clock.tv_sec * 1s + (clock.tv_nsec + waited_ns) / 1000 * 1us;
   const Instant now = steady_now();
   const double elapsed = to_seconds(now - std::exchange(swept_, now));
