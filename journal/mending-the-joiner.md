@@ -14,6 +14,19 @@ Each row is one rule, with what showed the fault. "Simulated" seeds are those of
 | Pictures were missing and out of order, and the export failed. A restarted encoder had reached one server with the very next timestamp. | Real servers: 1 run by RTMP | A pause ends a shot if the continuity counter skips, or if a new log begins there with tables. |
 | A short log of a ladder took the wrong video for the main one. | `PictureIndex.ARunThatEnds…` | It borrows the tables of its take, or of another log. |
 | Further rungs were cut where the main one was. | Found by reading | Each gets its own cut, by the code for audio. |
+| Every takeover with `--transcode` then failed its export. | Real servers: 3 of 3 runs | A rung whose bytes differ is cut at a keyframe that both takes have. |
+| Two successors of one segment passed for a second showing. | Simulated: 910507 | A take that begins with an exact splice is no replay. |
+
+## Random outages
+
+Real servers had shown three faults around reconnections in an hour, so `Outages.*` now draws such days in memory: one restart of the encoder, and one outage on each
+RTMP connection. Counts are exports that failed or differed, with noise for audio, all from seed 1.
+
+| Rules | Count |
+| --- | --- |
+| Those above | 7 of 150 |
+| Unique audio counts beside pictures; a known lateness proves a short tie; a gap in the video's counter ends a shot (measured together) | 8 of 400 |
+| A shot ends where the PAT's and the video's counters are both 0, which also works between two logs | 1 of 600, a false alarm |
 
 ## Options and wrong guesses
 
@@ -35,3 +48,6 @@ give only inequalities between takes, so it would not be shorter. That was reaso
 ## Not solved
 
 In seed 911500 the timestamps step back inside a gap of the primary's input, and the standby is 7 s late. Two encoders leave the same evidence. The export fails.
+
+If both servers lose the same moment with two muxers, the export may not warn of it: 2 of 40 rounds with `SEED=8101`. Warning wherever any version of the last picture had
+shown a loss did not catch those.

@@ -38,5 +38,27 @@ TEST(LadderJoin, EveryRungIsWholeThoughTwoMuxersInterleaveThemDifferently) {
   }
 }
 
+TEST(LadderJoin, ARungThatEachServerEncodesChangesAtAKeyframe) {
+  const auto ladder = [](const std::string& rate) {
+    return encode(
+        {.codecs =
+             "-map 0 -c:v libx264 -s:v:1 128x72 -c:a aac -program st=0:st=1 -program st=2:st=1 -b:v:1 " +
+             rate});
+  };
+  const Bytes one = ladder("100k");
+  const Bytes other = ladder("120k");
+  const std::vector<Cut> cuts = cuts_of(one);
+  for (const int dies : {210, 220}) {
+    Servers servers;
+    servers.act({cuts.begin(), cuts.begin() + dies});
+    servers.act(cuts_of(other));
+    const Servers::Export result = servers.exported(joiner::Stamps::kContinued);
+    auto expected = units_by_pid(other);
+    std::copy_n(units_by_pid(one)[kSecondVideoPid].begin(), 200, expected[kSecondVideoPid].begin());
+    EXPECT_FALSE(result.named) << dies;
+    EXPECT_TRUE(units_by_pid(result.stream) == expected) << dies;
+  }
+}
+
 }  // namespace
 }  // namespace mixcast::testing

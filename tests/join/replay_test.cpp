@@ -27,5 +27,21 @@ TEST(Replay, AnInputThatIsAsLateWhenTheFirstServerIsBackWasNoSecondShowing) {
   EXPECT_TRUE(servers.exported().stream == show.stream);
 }
 
+TEST(Replay, TwoSuccessorsThatGoOnFromOneSegmentAreOneShowing) {
+  const Footage show = film({});
+  Editor editor;
+  for (const auto& [term, from, to, lag] : {std::tuple{1U, 0, 60, 0s}, {2U, 60, 90, 0s}, {3U, 60, 300, 5s}}) {
+    const SegmentId previous = from > 0 ? number_at(kShowBegins, 1) + from - 1 : 0;
+    std::vector<Segment> run = numbered(show.cuts(show.starts[from], show.starts[to], lag), term, previous);
+    if (from > 0) run.front().joint = Joint::kExact;
+    for (TakeOffset source{TakeId{term}}; Segment & segment : run) {
+      segment.source = std::exchange(source, source.plus(segment.size));
+      editor.add(segment);
+    }
+  }
+  EXPECT_EQ(editor.finish().clips.size(), 300);
+  EXPECT_TRUE(editor.finish().guesses.empty());
+}
+
 }  // namespace
 }  // namespace mixcast::testing

@@ -14,6 +14,7 @@ class Servers {
   struct Export {
     Bytes stream;
     bool named = false;  // It has said that something is unproved, or lost.
+    bool fails = false;  // A loss on the encoder's way only gets a warning.
   };
 
   // One that never publishes.
@@ -83,8 +84,8 @@ class Servers {
       std::ignore =
           at < list.clips.size() ? stitcher.add(list.clips[at], read(list.clips[at])) : stitcher.finish();
     }
-    result.named = !list.guesses.empty() || !list.input_gaps.empty() || !stitcher.unproved().empty() ||
-                   !stitcher.losses().empty();
+    result.fails = !list.guesses.empty() || !stitcher.unproved().empty();
+    result.named = result.fails || !list.input_gaps.empty() || !stitcher.losses().empty();
     return result;
   }
 

@@ -107,4 +107,19 @@ inline std::map<int, Bytes> essence_of(ByteView stream, bool hevc) {
   return tracks;
 }
 
+inline std::string differences(std::map<int, Bytes> tracks, const std::map<int, Bytes>& expected) {
+  std::string words;
+  for (const auto& [pid, bytes] : expected) {
+    const auto same = std::ranges::mismatch(bytes, tracks[pid]).in1 - bytes.begin();
+    if (tracks[pid] != bytes)
+      words += fmt::format("PID {} has {} of {} bytes, and differs at {}. ", pid, tracks[pid].size(),
+                           bytes.size(), same);
+  }
+  return words;
+}
+
+inline int setting(const char* name, int usual) {
+  return std::getenv(name) != nullptr ? std::stoi(std::getenv(name)) : usual;
+}
+
 }  // namespace mixcast::testing

@@ -176,26 +176,11 @@ class Trial : public ::testing::TestWithParam<Case> {
     return servers.exported();
   }
 
-  static int setting(const char* name, int usual) {
-    return std::getenv(name) != nullptr ? std::stoi(std::getenv(name)) : usual;
-  }
-
   Random random{static_cast<std::uint64_t>(setting("SEED", 1))};
 
  private:
   std::map<std::tuple<const Bytes*, std::string, int>, std::vector<Cut>> delivered_;
 };
-
-std::string differences(std::map<int, Bytes> tracks, const std::map<int, Bytes>& expected) {
-  std::string words;
-  for (const auto& [pid, bytes] : expected) {
-    const auto same = std::ranges::mismatch(bytes, tracks[pid]).in1 - bytes.begin();
-    if (tracks[pid] != bytes)
-      words += fmt::format("PID {} has {} of {} bytes, and differs at {}. ", pid, tracks[pid].size(),
-                           bytes.size(), same);
-  }
-  return words;
-}
 
 TEST_P(Trial, IsExactOrNamed) {
   const Case& how = GetParam();

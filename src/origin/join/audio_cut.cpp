@@ -208,6 +208,25 @@ std::optional<AudioCut> cut_runs(const Track& old, const Track& next, std::int64
   return std::nullopt;
 }
 
+// For a rung that each server has encoded by itself. The nearest keyframe that both have at one time needs no
+// earlier picture.
+std::optional<AudioCut> cut_at_keyframe(const Track& old, const Track& next, std::int64_t offset) {
+  const auto is_keyframe = [](const Track& track, const Pes& pes) {
+    const TsPacket& head = track.packets[pes.packet];
+    return head.random_access() && (head.pes_stream().value_or(0) & 0xf0) == 0xe0;
+  };
+  std::vector<Pes> candidates{next.run.begin(), next.run.end()};
+  std::ranges::stable_sort(candidates, {}, [&](const Pes& pes) { return std::abs(pes.begin - next.seam); });
+  for (const Pes& first : candidates) {
+    for (const Pes& twin : is_keyframe(next, first) ? old.run : std::span<const Pes>{}) {
+      if (std::abs(ticks_between(twin.time + offset, first.time)) <= kRounding && is_keyframe(old, twin) &&
+          twin.begin >= old.earliest_cut)
+        return cut_at(old, twin.begin, next, first);
+    }
+  }
+  return std::nullopt;
+}
+
 // Both may have a break at the seam, and share what lies on one side of it.
 std::optional<AudioCut> cut_beside_break(Track& old, std::size_t current, Track& next, std::int64_t offset) {
   // The last audio before the break may lie just behind the seam.
@@ -291,6 +310,7 @@ AudioCut cut_audio(int pid, Surroundings old_input, Surroundings new_input, std:
     next.choose_run(next.begun(), longest(next));
     if (const auto cut = cut_runs(old, next, offset)) return *cut;
   }
+  if (const auto cut = cut_at_keyframe(old, next, offset)) return *cut;
   if (const auto cut = cut_beside_break(old, current, next, offset)) return *cut;
   old.choose_run(current, old.usual_step() * 3 / 2);
   next.choose_run(next.begun(), next.usual_step() * 3 / 2);

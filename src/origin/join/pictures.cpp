@@ -117,6 +117,7 @@ void PictureIndex::add_packet(const TsPacket& packet, Duration born) {
   const std::int64_t position = reading.index * kPacket;
   if (packet.pid() == kPatPid) {
     tables_ = tables_.value_or(position);
+    pat_counter_ = packet.counter();
     remuxed_ = remuxed_ || reader_.tables().transport_stream_id() == kRemuxedStreamId;
   }
   if (reading.is_table) return;
@@ -130,12 +131,21 @@ void PictureIndex::add_packet(const TsPacket& packet, Duration born) {
   }
   for (const AccessUnit& unit : reading.begun) begin_picture(unit, born);
   for (const AccessUnit& unit : reading.finished) finish(pictures_, unit);
+  if (begins_connection(packet) && !reading.begun.empty()) pictures_.back().reconnects = true;
   if (reading.follows_gap && packet.random_access()) {
     for (auto& [pid, track] : others_) track.restarts = true;
   } else if (reading.follows_gap && !pictures_.empty()) {
     const bool is_before = !reading.begun.empty() && pictures_.size() > 1;
     pictures_.end()[is_before ? -2 : -1].lost_packets = true;
   }
+}
+
+// The ingest begins all continuity counters at 0 for each connection. They may also both wrap at once.
+bool PictureIndex::begins_connection(const TsPacket& video) {
+  if (video.payload().empty()) return false;
+  const std::pair<int, int> before = std::exchange(counters_, {pat_counter_, video.counter()});
+  return remuxed_ && counters_ == std::pair{0, 0} && before != counters_ && before != std::pair{15, 15} &&
+         pes_lead_ < (reader_.packets() - 1) * kPacket;
 }
 
 void PictureIndex::add_other(const TsPacket& packet, const PacketReading& reading) {
@@ -192,7 +202,7 @@ void PictureIndex::mark_lack_from(std::int64_t position) {
 
 std::vector<Shot> shots_of(std::span<const Picture> pictures) {
   const auto breaks = [](const Picture& one, const Picture& next) {
-    return next.realigned || next.dts < one.dts || next.dts - one.dts > kLongestFrame;
+    return next.realigned || next.reconnects || next.dts < one.dts || next.dts - one.dts > kLongestFrame;
   };
   std::vector<Shot> shots;
   for (Shot rest = pictures; !rest.empty(); rest = rest.subspan(shots.back().size())) {

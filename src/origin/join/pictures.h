@@ -32,7 +32,8 @@ struct Picture {
 
   int carry = 0;  // If its PES packet begins with the end of the picture before: how far into that it begins.
   bool keyframe = false;
-  bool realigned = false;  // A standby has moved its timestamps from here on (see Reserve).
+  bool realigned = false;   // A standby has moved its timestamps from here on (see Reserve).
+  bool reconnects = false;  // Another RTMP connection begins here, perhaps with other timestamps.
   bool damaged = false;
   bool lost_packets = false;  // A loss shows here, and no new encoder explains it.
   bool lacks_audio = false;   // Packets of another track may have been lost here.
@@ -72,6 +73,7 @@ class PictureIndex {
   void settle_on(std::optional<int> video_pid);
   void read_again(int video_pid);
   void add_packet(const TsPacket& packet, Duration born);
+  [[nodiscard]] bool begins_connection(const TsPacket& video);
   void add_other(const TsPacket& packet, const PacketReading& reading);
   void begin_picture(const AccessUnit& unit, Duration born);
   void mark_lack_from(std::int64_t position);
@@ -85,9 +87,11 @@ class PictureIndex {
   std::int64_t size_ = 0;
   std::int64_t last_lack_ = -1;  // Where a loss of audio has last shown.
   bool remuxed_ = false;
-  bool realigned_ = false;              // From the next picture on.
-  std::optional<std::int64_t> tables_;  // Where the first PAT since the last video packet is.
-  std::int64_t pes_lead_ = 0;           // Where the latest PES packet of video begins, with its tables.
+  int pat_counter_ = -1;
+  std::pair<int, int> counters_{-1, -1};  // The PAT's and its own, at the last video packet.
+  bool realigned_ = false;                // From the next picture on.
+  std::optional<std::int64_t> tables_;    // Where the first PAT since the last video packet is.
+  std::int64_t pes_lead_ = 0;             // Where the latest PES packet of video begins, with its tables.
 };
 
 [[nodiscard]] std::vector<Shot> shots_of(std::span<const Picture> pictures);

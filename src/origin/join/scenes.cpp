@@ -7,6 +7,12 @@ const Piece& piece_of(const Strip& strip, std::int64_t dts) {
   return strip.take->piece_at(strip.shot[find_picture(strip.shot, dts).index].video_begin);
 }
 
+// Such a strip's server had input before it, which is not here.
+bool begins_with_splice(const Strip& strip) {
+  const Log& log = *strip.take->pieces.front().log;
+  return log.joint == Joint::kExact && strip.shot.data() <= strip.take->pictures.data() + 1;
+}
+
 // A standby moves its timestamps only on proof, and to the published stream's.
 std::optional<Tie> carried_over(std::optional<Tie> proved, const Strip& next) {
   if (proved && next.shot.front().realigned) proved->offset = 0;
@@ -81,7 +87,9 @@ void Scenes::link_by_content(std::vector<Link>& links) {
       // that would prove the tie.
       const bool was_compared = !one->take->named || !other->take->named;
       const bool holds = tie.proved || (was_compared && (tie.unique || tie.equal_timestamps));
-      if (tie.may_be_replay && !was_compared && !is_borne_out(tie, all)) doubt(*other, tie);
+      if (tie.may_be_replay && !was_compared && !begins_with_splice(tie.skew > 0s ? *other : *one) &&
+          !is_borne_out(tie, all))
+        doubt(*other, tie);
       links.push_back({holds ? Link::Ground::kContent : Link::Ground::kLikeness, std::chrono::abs(tie.skew),
                        one, other, tie.offset});
     }

@@ -43,9 +43,11 @@ std::vector<Piece> pieces_of(std::span<const Log* const> logs) {
 }
 
 // Each log is indexed by itself, so no continuity counter shows a reconnection between two.
-bool may_be_new_connection(const Log& log, const Picture& picture, const Picture& before) {
+void doubt_pause(const Log& log, const Picture& picture, std::span<Picture> earlier) {
   const bool has_tables = picture.begin < picture.video_begin;
-  return before.video_begin < begin_of(&log) && has_tables && picture.born - before.born > 1s;
+  if (earlier.empty() || !has_tables) return;
+  Picture& last = earlier.back();
+  if (last.video_begin < begin_of(&log) && picture.born - last.born > 1s) last.damaged = true;
 }
 
 // Where one log ends inside a picture and the next has the rest, that picture has no digest.
@@ -69,8 +71,7 @@ std::vector<Picture> pictures_of(std::span<const Log* const> logs) {
         if (picture.video_begin == last.video_begin) picture.begin = last.begin, pictures.pop_back();
       }
       extend_to(picture.begin);
-      if (!pictures.empty() && may_be_new_connection(*log, picture, pictures.back()))
-        pictures.back().damaged = true;
+      doubt_pause(*log, picture, pictures);
       pictures.push_back(picture);
     }
     extend_to(end);

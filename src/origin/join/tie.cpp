@@ -93,6 +93,7 @@ struct Candidate {
 
 // The offset that most of what comes once in each would have.
 std::optional<Candidate> offset_by_content(const Side& one, const Side& other) {
+  std::optional<Candidate> best;
   for (const Key key : {&Picture::digest, &Picture::opening, &Picture::audio}) {
     if (std::max(one.input.size(), other.input.size()) < 4)
       break;  // Not two whole pictures that could recur.
@@ -109,10 +110,13 @@ std::optional<Candidate> offset_by_content(const Side& one, const Side& other) {
     }
     std::ranges::sort(offsets);
     // Not every frame of audio has a key, so one that recurs seldom may pass for unique.
-    if (offsets.size() >= (key == &Picture::audio ? 3 : 1))
-      return Candidate{offsets[offsets.size() / 2], offsets.size()};
+    if (offsets.size() < (key == &Picture::audio ? 3 : 1)) continue;
+    const std::int64_t offset = offsets[offsets.size() / 2];
+    best = best.value_or(Candidate{offset});
+    if (std::abs(offset - best->offset) <= 2 * kRounding)
+      best->uniques = std::max(best->uniques, offsets.size());
   }
-  return std::nullopt;
+  return best;
 }
 
 // How far the timestamps are from what the births would have them.
@@ -181,8 +185,9 @@ std::optional<Tie> tie_at(const Side& one, const Side& other, Candidate candidat
   // Among pictures that mostly recur, one may be unique only because its round has not come again yet.
   const bool moves = 2 * candidate.uniques > evidence.skews.size();
   const Duration margin = moves ? std::min(kMargin, shared * 3 / 4) : 2 * kMargin;
-  const bool beyond_doubt =
-      holds || lags_throughout || (equal && skew < kLevel) || (unique && skew + margin < shared);
+  const bool is_as_late = earlier && std::chrono::abs(*middle - earlier->skew) < kUsualSkew;
+  const bool beyond_doubt = holds || lags_throughout || (equal && skew < kLevel) ||
+                            (unique && (is_as_late || skew + margin < shared));
   // Pictures that loop under other audio are another round. But two muxers may also pack audio differently.
   const bool other_round = evidence.same_audio < 0 && !beyond_doubt && !(equal && skew <= kMargin);
   if ((skew > kMostSkew && !lags_throughout) || other_round ||

@@ -11,7 +11,8 @@
 //    more than their births are apart; or
 //  - most of what they share comes once in each, and lasts 2 s more than that, or four times as long; or
 //  - the timestamps are equal, and the births within 0.5 s; or
-//  - the same offset was proved earlier, and the births are as far apart as they were then.
+//  - the births are as far apart as in an earlier proof, and the offset is the same or something comes once
+//  in each.
 namespace mixcast::joiner {
 
 struct Tie {
