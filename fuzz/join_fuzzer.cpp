@@ -10,10 +10,13 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const std::size_t quarter = size / kTsPacketBytes / 4 * kTsPacketBytes;
   const ByteView one{data, 2 * quarter};
   const ByteView other{data + 2 * quarter, 2 * quarter};
-  joiner::Stitcher stitcher{joiner::Stamps::kContinued};
-  stitcher.add({.media{one.begin(), one.begin() + quarter}});
-  stitcher.seam({one.first(quarter), one.last(quarter)}, {other.first(quarter), other.last(quarter)}, 90);
-  stitcher.add({.media{other.begin() + quarter, other.end()}});
+  const Segment all{.media{data, data + 4 * quarter}};
+  const auto part = [&](std::size_t index) { return Clip{.offset = index * quarter, .size = quarter}; };
+  const auto read = [&](const Clip& clip) { return cut_out(all, clip); };
+  joiner::Stitcher stitcher{joiner::Stamps::kContinued, read, [](const Segment&) { return Result<>{}; }};
+  Clip last = part(3);
+  last.seam = std::make_shared<Seam>(Seam{{part(0)}, {part(1)}, {part(2)}, {part(3)}, 90});
+  for (const Clip& clip : {part(0), last}) std::ignore = stitcher.add(clip, read(clip));
 
   const auto pictures_of = [](ByteView media) {
     joiner::PictureIndex index;

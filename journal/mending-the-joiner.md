@@ -15,6 +15,7 @@ Each row is one rule, with what showed the fault. "Simulated" seeds are those of
 | A short log of a ladder took the wrong video for the main one. | `PictureIndex.ARunThatEnds…` | It borrows the tables of its take, or of another log. |
 | Further rungs were cut where the main one was. | Found by reading | Each gets its own cut, by the code for audio. |
 | Every takeover with `--transcode` then failed its export. | Real servers: 3 of 3 runs | A rung whose bytes differ is cut at a keyframe that both takes have. |
+| A frame of audio from before a gap came after the other take, and the export failed. | Real servers: 1 of 21 runs by UDP | The cut lies behind audio that the old take has long passed. |
 | Two successors of one segment passed for a second showing. | Simulated: 910507 | A take that begins with an exact splice is no replay. |
 
 ## Random outages

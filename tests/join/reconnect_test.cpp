@@ -39,6 +39,16 @@ TEST(AudioCut, KeepsTheLastAudioBeforeAReconnectionThoughItLiesBehindTheSeam) {
               essence_of(both, false).at(kSoundPid));
 }
 
+TEST(AudioCut, LeavesOutWhatTheNewInputGotAsItsGapBegan) {
+  const std::vector<Cut> cuts = cuts_of(encode({}));
+  const auto frames = [&](int from, int to) { return bytes_of(std::span{cuts}.first(to).subspan(from)); };
+  const Bytes stale = frames(158, 159);
+  const joiner::AudioCut cut =
+      joiner::cut_audio(kSoundPid, {frames(200, 316)}, {frames(50, 150), join({stale, frames(350, 450)})}, 0);
+  EXPECT_EQ(cut.verdict, joiner::AudioCut::Verdict::kLostInBoth);
+  EXPECT_EQ(cut.skipped, std::ranges::count(ts_packets(stale), kSoundPid, &TsPacket::pid));
+}
+
 TEST(Reconnection, ATimestampThatHappensToGoOnJoinsNoTwoShows) {
   const std::vector<Cut> before = cuts_of(by_rtmp(encode({}), 0));
   const std::vector<Cut> after = cuts_of(by_rtmp(encode({.picture = "testsrc=s=160x90:r=25"}), 0), 9s);

@@ -250,6 +250,21 @@ std::optional<AudioCut> cut_beside_break(Track& old, std::size_t current, Track&
   return std::nullopt;
 }
 
+// A seam may lie in a gap of the new input, before the last audio that came as that gap began. This is the
+// first PES packet behind such audio, if the old input has passed it long ago.
+std::size_t first_not_stale(const Track& old, const Track& next, std::int64_t offset) {
+  const std::size_t first = next.begun();
+  for (std::size_t i = first; i + 1 < next.all.size(); ++i) {
+    if (ticks_between(next.all[first].time, next.all[i].time) > kFurthestCut ||
+        ticks_between(old.run.front().time + offset, next.all[i].time) >= 0)
+      break;
+    if (ticks_between(old.run.back().time + offset, next.all[i + 1].time) > kRounding &&
+        next.step_after(i) > kFurthestCut)
+      return i + 1;
+  }
+  return first;
+}
+
 // For tracks that share no byte.
 Verdict judge_by_timestamps(const Track& old, const Track& next, std::int64_t offset) {
   const bool overlap = ticks_between(old.run.back().time + offset, next.run.front().time) <= kRounding;
@@ -313,7 +328,7 @@ AudioCut cut_audio(int pid, Surroundings old_input, Surroundings new_input, std:
   if (const auto cut = cut_at_keyframe(old, next, offset)) return *cut;
   if (const auto cut = cut_beside_break(old, current, next, offset)) return *cut;
   old.choose_run(current, old.usual_step() * 3 / 2);
-  next.choose_run(next.begun(), next.usual_step() * 3 / 2);
+  next.choose_run(first_not_stale(old, next, offset), next.usual_step() * 3 / 2);
   // Each keeps all that it has up to the loss, or from it.
   const bool apart = ticks_between(old.run.back().time + offset, next.run.front().time) > kRounding;
   const bool has_loss = &old.run.back() != &old.all.back() || next.run.data() != next.all.data();

@@ -143,9 +143,10 @@ void PictureIndex::add_packet(const TsPacket& packet, Duration born) {
 // The ingest begins all continuity counters at 0 for each connection. They may also both wrap at once.
 bool PictureIndex::begins_connection(const TsPacket& video) {
   if (video.payload().empty()) return false;
-  const std::pair<int, int> before = std::exchange(counters_, {pat_counter_, video.counter()});
-  return remuxed_ && counters_ == std::pair{0, 0} && before != counters_ && before != std::pair{15, 15} &&
-         pes_lead_ < (reader_.packets() - 1) * kPacket;
+  const auto [last_pat, last] = std::exchange(counters_, {pat_counter_, video.counter()});
+  const bool go_on = (last == 15 || last == 0) && (last_pat == last || last_pat < 0);
+  const bool has_tables = pes_lead_ < (reader_.packets() - 1) * kPacket;
+  return remuxed_ && has_tables && counters_ == std::pair{0, 0} && !go_on;
 }
 
 void PictureIndex::add_other(const TsPacket& packet, const PacketReading& reading) {
