@@ -14,9 +14,9 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const auto part = [&](std::size_t index) { return Clip{.offset = index * quarter, .size = quarter}; };
   const auto read = [&](const Clip& clip) { return cut_out(all, clip); };
   joiner::Stitcher stitcher{joiner::Stamps::kContinued, read, [](const Segment&) { return Result<>{}; }};
-  Clip last = part(3);
-  last.seam = std::make_shared<Seam>(Seam{{part(0)}, {part(1)}, {part(2)}, {part(3)}, 90});
-  for (const Clip& clip : {part(0), last}) std::ignore = stitcher.add(clip, read(clip));
+  Clip joined = part(3);
+  joined.seam = std::make_shared<Seam>(Seam{{part(0)}, {part(1)}, {part(2)}, {part(3)}, 90});
+  for (const Clip& clip : {part(0), joined}) std::ignore = stitcher.add(clip, read(clip));
 
   const auto pictures_of = [](ByteView media) {
     joiner::PictureIndex index;

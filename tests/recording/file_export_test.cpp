@@ -178,8 +178,8 @@ TEST_F(RungExport, ARungThatStopsEarlyIsNamed) {
   EXPECT_LT(std::chrono::abs(picker->first_outage().value_or(EventTime{}) - (kShowBegins + 9s)), 200ms);
 }
 
-TEST_F(RungExport, AStreamOfOneProgramIsRefused) {
-  record("");
+TEST_F(RungExport, AStreamOfOneVideoIsRefused) {
+  segments = numbered(cuts_of(encode({})), 0);
   EXPECT_THAT(play("large").error(), HasSubstr("no ladder"));
 }
 
