@@ -130,7 +130,7 @@ class Event {
 async function assertCarrierLoads(url) {
   const load = () =>
     new Promise((resolve, reject) => {
-      get(url, { localAddress: CARRIER, agent: false }, (response) => resolve(response.resume().statusCode)).on("error", reject);
+      get(url, { localAddress: CARRIER, agent: false }, (response) => resolve(response.resume().statusCode)).on("error", (error) => reject(new Error(`${url}: ${error.message}`)));
     });
   for (let round = 0; round < 15; ++round) assert.deepEqual(await Promise.all(Array.from({ length: 20 }, load)), Array(20).fill(200));
 }
