@@ -76,7 +76,13 @@ test("Chromium and Firefox watch and relay, through NATs and an origin's restart
     assert.equal(await first.title(), "Grand Final & More");
     await untilHeard(first);
     assert.ok(await firefox.evaluate(() => document.querySelector("video").mozHasAudio));
-    for (const page of pages) await until("it is linked to all others", async () => (await statusOf(page)).neighbors === 3);
+    for (const index of pages.keys()) {
+      await until("it is linked to all others", async () => {
+        const statuses = await Promise.all(pages.map(statusOf));
+        assert.equal(statuses[index].neighbors, 3, JSON.stringify(statuses));
+        return true;
+      });
+    }
     await until("browsers supply each other", async () => {
       const all = await Promise.all(pages.map(statusOf));
       return all.filter(({ suppliers }) => suppliers.some((address) => !address.startsWith(show.origin))).length >= 2;
