@@ -51,6 +51,17 @@ But the new one broke three schedules that the old one held:
 
 Fresh seeds also found a fault that both proofs had (92003312): a restored backup sealed a term that it had only prepared for, because it held copies of that term's segments.
 
+## Fresh seeds
+
+The aim of no wrong export is missed. All of this is simulated.
+
+| Schedules | Broke a promise | How |
+| --- | --- | --- |
+| 20,000 from seed 91000000, before the last three fixes | 5 | A disk lacks a frame and has no note of it. 91001194, 91005916 and 91007372 still do, and held with the mark. Their logs suggest that the server is out of touch, so that it would not vouch. That was not checked. |
+| 5,000 harsh from seed 93000000, on the final code | 12 | Two exports succeed without frames whose disks are gone after etcd was wiped or rolled back, as at 34a37e05. Six have a moment twice, and three a guessed seam. In 93002970 a server takes over before it has caught up, which is not traced. |
+
+With 101 GB of sparse chunks in 50 events, and 6,300 small files of spares, a real standby was ready 1.9 s after its start, against 1.5 s with an empty folder (two runs, warm cache, busy machine).
+
 ## What remains
 
 Two histories leave the same evidence in each of these, so any rule is wrong for one of them.
