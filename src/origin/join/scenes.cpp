@@ -13,6 +13,11 @@ bool begins_with_splice(const Strip& strip) {
   return log.joint == Joint::kExact && strip.shot.data() <= strip.take->pictures.data() + 1;
 }
 
+bool is_doubtful_replay(const Tie& tie, const Strip& one, const Strip& other, std::span<const Tie> all) {
+  return tie.may_be_replay && one.take->named && other.take->named &&
+         !begins_with_splice(tie.skew > 0s ? other : one) && !is_borne_out(tie, all);
+}
+
 // A standby moves its timestamps only on proof, and to the published stream's.
 std::optional<Tie> carried_over(std::optional<Tie> proved, const Strip& next) {
   if (proved && next.shot.front().realigned) proved->offset = 0;
@@ -87,9 +92,7 @@ void Scenes::link_by_content(std::vector<Link>& links) {
       // that would prove the tie.
       const bool was_compared = !one->take->named || !other->take->named;
       const bool holds = tie.proved || (was_compared && (tie.unique || tie.equal_timestamps));
-      if (tie.may_be_replay && !was_compared && !begins_with_splice(tie.skew > 0s ? *other : *one) &&
-          !is_borne_out(tie, all))
-        doubt(*other, tie);
+      if (is_doubtful_replay(tie, *one, *other, all)) doubt(*other, tie);
       links.push_back({holds ? Link::Ground::kContent : Link::Ground::kLikeness, std::chrono::abs(tie.skew),
                        one, other, tie.offset});
     }
