@@ -59,6 +59,11 @@ TEST_F(Steered, TheTopRungFillsFromTheStrongestUplinkDown) {
   EXPECT_LT(after(1s)[1].price, Rate::kbps(10'500));
 }
 
+TEST_F(Steered, ViewersWhoDoNotClimbDoNotRaiseTheBaseRung) {
+  seat(2, 1000, 2500, 8000);
+  EXPECT_EQ(after(300s).base(), 2);
+}
+
 TEST_F(Steered, TheBaseRungCarriesLanesOfTheTopOnlyFromWhatItCanSpare) {
   seat(1, 80, 7400, 8000);
   seat(2, 920, 1000, 6000);

@@ -161,11 +161,15 @@ void Steering::adapt_yield(Instant now, const Audience& audience) {
   const double lacking = std::max(all.lacking - 1.0, 0.0) / std::max(all.viewers, 1);
   short_since_ = lacking > kShort ? std::min(short_since_, now) : kNever;
   calm_since_ = lacking < kCalm ? std::min(calm_since_, now) : kNever;
+  // Upload that is idle because viewers do not take what they may have is no reason to offer them more.
+  double taken = 0;
+  for (std::size_t i = 0; i < audience.rungs.size(); ++i) taken += audience.demand(i, base_);
+  const bool used = yield_ < 1 || taken >= kBaseSlack * affordable_kbps_.value_or(0) * all.viewers;
   const double before = yield_;
   if (now - kFeedback >= std::max(short_since_, adapted_)) {
     yield_ = std::max(yield_ * (1 - std::min(lacking / 2, 0.2)), 0.05);
   } else if (now - kFeedback >= std::max(calm_since_, adapted_) && supply > (yield_ < 1 ? kNeeded : kAmple) &&
-             all.climbing * 20 <= all.viewers && base_ > 0) {
+             all.climbing * 20 <= all.viewers && base_ > 0 && used) {
     yield_ = std::min(yield_ * 1.05, 4.0);
   }
   if (yield_ == before) return;
