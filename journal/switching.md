@@ -80,3 +80,28 @@ Only the last row is clearly better. The seeds overlap, so fresh ones are below.
 on three seeds. A tracker now believes a claim up to the upper quartile of all claims, plus three times what its ledger shows the viewer to give. That gave 0% on all three.
 More than a quarter of liars move the quartile, and then only the yield corrects the level. A liar can still pin itself to the top rung, where the auction ranks it by the ledger.
 
+## Rough meshes
+
+Once climbs succeeded, the top rung broke promise 3 where frames are uneven or viewers are browsers: for 0 and 5 of 120 homes on Wi-Fi, and for 2 and 6 of 100 browsers.
+Such a viewer now climbs above the base rung only with 1.6 times that rung in upload. The three broken runs then had 0, 4 and 0.
+
+That rule had a fault, which only a fresh seed showed. Upload stayed idle, so the yield rose 13 times in a row, the top became the base rung, and 11 joiners broke promise 3.
+The yield now rises above its usual value only while viewers take what they may have. That seed then held.
+
+A rung also fills from the strongest uplink down. Behind one edge with 200 viewers, 45% of them without upload, that took `inversion_share` from 23 to 3%.
+There an idle browser pads up to twice the top rung to find its uplink, which gave 1,975 kbit/s against 1,836, on one seed.
+
+## Where it stands
+
+Fresh seeds, before the last rule on the yield unless marked.
+
+| Audience | Broke promise 3 | Mean kbit/s | Decode p99, ms | Bad minutes | Switches with a glitch |
+| --- | --- | --- | --- | --- | --- |
+| 300 on uplinks of 1,000 to 8,000 | 0 | 2,832 | 381 | 0% | 0% |
+| 200 on uplinks of 1,000 to 4,500 | 0 | 1,665 | 419 | 0% | 0% |
+| 120 homes on Wi-Fi | 11, 0 | 2,576, 2,598 | 1,230, 1,045 | 7.1, 4.2% | 18.8, 2.2% |
+| The first of those, with the last rule | 0 | 2,500 | 716 | 1.6% | 0% |
+| 100, nine tenths in browsers | 1, 0 | 2,229, 2,459 | 855, 734 | 3.5, 1.6% | 0.8, 1.0% |
+| Narrow downlinks | 1 of 60 runs | 2,198 | | 59% | 7.9% |
+
+Two earlier sets of 60 fresh seeds of the narrow downlinks had one broken run and none. Most of their bad minutes are waits for a keyframe, which comes every 8.3 s.
