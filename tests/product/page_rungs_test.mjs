@@ -57,7 +57,10 @@ story("on a downlink that stays narrow, the page tries the next rung ever more s
 story("a downlink that stops for a moment is not taken for narrow", async (world, edge) => {
   world.open("a");
   await world.run(30_000);
-  for (const kbps of [0, 10_000]) await world.run(((edge.downlinkKbps = kbps) ? 6 : 1) * 1000);
+  for (const kbps of [0, 10_000]) {
+    edge.downlinkKbps = kbps;
+    await world.run(kbps ? 6000 : 1000);
+  }
   assert.deepEqual(rungsOf(world), ["large"]);
 });
 
