@@ -51,3 +51,18 @@ Racing three edges for the first request, with 450 viewers, three edges and a de
 - Servers still send 37% on the bench. With the audience of `browsers.toml` (300 viewers, 70 s) the budget took it only from 28 to 26%, though desktop viewers' lanes at the edge fell from 0.4 each to under 0.05.
   Streams are 10 points of that. All its phones were on open viewers even before, so the earlier guess that they stay at the edge was wrong. The rest is probably joiners' loans and repairs, and was not traced.
 - Open viewers are not asked to carry the lent rung, so they leave their captives when they climb.
+
+## The arena on fresh seeds
+
+`mixcast-lab sim arena.toml --viewers N --seed S`, with four edges, on a machine that was busy with other work. None of these runs kept every promise.
+
+| Viewers, seed | Broke promise 3 | Bad minutes; worst class | Start p50 / p95 / p99 | Told to retry | Played behind, p50 | kbit/s, mean; geometric | Servers' bytes | Running time |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 600, 7301 | 7 | 4.4%; 15% | 0.88 / 1.7 / 2.5 s | 0.1% | 1.8 s | 1,610; 1,302 | 44% | 22 min |
+| 600, 7302 | 38 | 34.4%; 58% | 0.93 / 1.7 / 2.8 s | 0.0% | 2.0 s | 1,884; 1,457 | 41% | 22 min |
+| 600, 7303 | 7 | 4.5%; 11% | 0.90 / 1.7 / 2.7 s | 0.3% | 1.8 s | 2,067; 1,609 | 36% | 22 min |
+| 250, 7301 | 2 | 5.2%; 13% | 0.92 / 1.7 / 2.3 s | 0.0% | 2.0 s | 1,469; 1,224 | 62% | 8 min |
+| 250, 7302 | 6 | 4.5%; 14% | 0.88 / 1.7 / 2.2 s | 0.0% | 1.8 s | 1,835; 1,416 | 53% | 9 min |
+| 250, 7303 | 5 | 17.8%; 41% | 0.92 / 1.6 / 2.6 s | 0.0% | 1.9 s | 2,230; 1,789 | 45% | 11 min |
+
+With 600 viewers on seed 7303, a page also played six segments at an age of 15.8 s. On 7302, 145 viewers stalled six seconds after the edge's death. Neither was traced.
