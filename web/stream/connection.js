@@ -21,6 +21,7 @@ import { clockMs, FRAME, FrameSplitter, ladderIn, verifiedSegments } from "./for
  * @property {(segment: Segment) => void} onSegment
  */
 
+export const DEAD_MS = 4000;
 const MOST_REFUSAL_BYTES = 8192;
 const CHANGE_RETRY_MS = 4000;
 
@@ -92,6 +93,8 @@ export class Connection {
     const [body, splitter] = [answer.body.getReader(), new FrameSplitter()];
     if (!answer.ok) return refusalIn(body);
     for (let chunk; (chunk = (await body.read()).value); ) {
+      // The first clock frame of a page that was frozen is old, and would make old video look live.
+      if (this.clockOffset === -Infinity && uptime() - this.openedAt > DEAD_MS) break;
       for (const frame of splitter.push(chunk)) {
         if (frame.type !== FRAME.segment && frame.type !== FRAME.piece) this.#take(frame.type, frame.payload);
         else if (!(await this.#takeSegments(frame))) return { reason: "forged" };

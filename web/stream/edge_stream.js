@@ -2,7 +2,7 @@
 // another edge is tried every 300 ms beside those already asked, and the first to be heard wins.
 
 import { uptime } from "../time.js";
-import { Connection } from "./connection.js";
+import { Connection, DEAD_MS } from "./connection.js";
 import { verifierFor } from "./verifier.js";
 
 /**
@@ -20,7 +20,6 @@ import { verifierFor } from "./verifier.js";
 const TICK_MS = 50;
 const NEXT_EDGE_MS = 300; // A new TLS connection answers in three round trips.
 const SUSPECT_MS = 600; // An edge sends its clock every 250 ms.
-const DEAD_MS = 4000;
 const NO_VIDEO_MS = { least: 4000, most: 64_000 }; // An edge may be cut off. It doubles, since the event may only have paused.
 const RETRY_MS = { least: 250, most: 8000, useless: 60_000 };
 const MOST_EDGES = 64;

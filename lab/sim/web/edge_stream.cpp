@@ -110,6 +110,7 @@ bool EdgeStream::handle_message(Instant now, Edge& edge, ByteView message) {
   const Message type{message[0]};
   if (type == Message::kHead && message.size() > 3) handle_json(*edge.connection, message.subspan(3));
   if (type != Message::kChunk) return type == Message::kHead;
+  if (edge.connection->heard < edge.connection->opened && now - edge.connection->opened > kDead) return false;
   const auto bandwidth = edge.connection->downlink.note_bytes(now, Reader{message.subspan(1)}.u16());
   if (message.size() > 3) handle_frame(now, edge, message.subspan(3));
   edge.connection->heard = now;
