@@ -64,6 +64,12 @@ TEST_F(Steered, ViewersWhoDoNotClimbDoNotRaiseTheBaseRung) {
   EXPECT_EQ(after(300s).base(), 2);
 }
 
+TEST_F(Steered, ARungThatTheServerCanSupplyToAllAsksForNoUpload) {
+  rungs[0].from_server = Rate::kbps(50'000);
+  seat(3, 1, 2000, 2000);
+  EXPECT_LE(after(1s)[1].price, Level::kTieBreak);
+}
+
 TEST_F(Steered, TheBaseRungCarriesLanesOfTheTopOnlyFromWhatItCanSpare) {
   seat(1, 80, 7400, 8000);
   seat(2, 920, 1000, 6000);

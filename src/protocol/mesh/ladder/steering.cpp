@@ -52,6 +52,8 @@ double quantile_kbps(double rank, const LadderCensus& census) {
 // The least uplink among the strongest `share` of the audience.
 Rate price_for(double share, const LadderCensus& census) {
   if (share <= 0) return Level::kUnaffordable;
+  // The server can supply all who are there, whatever they upload. Only the base rung is free.
+  if (share >= 1) return Rate::kbps(1);
   const double rank = std::clamp(1 - share, 0.01, 0.999);
   return Rate::kbps(quantile_kbps(rank, census) + Level::kTieBreak.to_kbps() * rank);
 }
