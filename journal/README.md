@@ -12,11 +12,12 @@ code of its day, and names the commit. Begin with [lanes](lanes.md), [breaks](br
 | Browsers | [data channels](data-channels.md), [browsers that relay](browser-uplink.md), [simulated browsers](simulated-browsers.md), [a crowd at the trackers](browser-crowd.md), [their opening crowd](browser-opening.md), [spreading them](spreading.md), [what a fan expects](fans.md), [the safety net](safety-net.md) |
 | Attacks | [poison](poison.md), [liars](liars.md), [takers](takers.md), [lies to the ledger](ledger.md), [hearsay](hearsay.md), [tickets](tickets.md), [admission](admission.md), [strangers](strangers.md) |
 | The origin | [ingest](ingest.md), [cutting](cutting.md), [stalled encoders](stalled-encoders.md), [archive](archive.md), [one archive](one-archive.md), [whole exports that fail](false-failures.md), [numbering](numbering.md), [a standby origin](standby-origin.md), [fit servers](fit-servers.md), [rarer takeovers](last-takeovers.md), [the badge](verdict.md) |
-| Input | [the stream reader](stream-reader.md), [RTMP](rtmp-remuxing.md), [SRT's senders](srt-senders.md), [late input](lag.md), [the page's demuxer](page-demuxer.md), [HLS numbers](hls-numbers.md) |
-| The recording | [stored identity](stored-identity.md), [whole inputs](whole-inputs.md), [joining on proof](joining-on-proof.md), [sealed runs](sealed-runs.md) |
-| Collapses | [places](places.md), [a server's CPU](loop-rate.md), [the wider sweep](wide-sweep.md) |
-| A large audience | [edges](edges.md), [the first picture](first-picture.md), [the ladder](ladder.md) |
+| Input | [the stream reader](stream-reader.md), [RTMP](rtmp-remuxing.md), [SRT's senders](srt-senders.md), [late input](lag.md), [the page's demuxer](page-demuxer.md), [HLS numbers](hls-numbers.md), [transcoding](transcoding.md) |
+| The recording | [stored identity](stored-identity.md), [whole inputs](whole-inputs.md), [joining on proof](joining-on-proof.md), [sealed runs](sealed-runs.md), [one copier](one-copier.md), [one publisher](one-publisher.md), [timestamps at a takeover](timestamps-at-a-takeover.md), [mending the joiner](mending-the-joiner.md) |
+| Collapses | [places](places.md), [a server's CPU](loop-rate.md), [the wider sweep](wide-sweep.md), [a browser's lines](browser-lines.md) |
+| A large audience | [edges](edges.md), [the first picture](first-picture.md), [a backup edge](backup-edge.md), [an edge's uplink](lending.md), [an edge's overload](edge-overload.md), [tickets across servers](seats.md), [the page's model](page-model.md) |
+| Several qualities | [the ladder](ladder.md), [switching](switching.md), [at edges](edge-ladder.md), [in the page](page-ladder.md), [in HLS](hls-ladder.md) |
 | Plumbing | [CI](ci.md), [the HTTP server](http-server.md), [links](links.md), [wire](wire.md), [event loop](event-loop.md), [CPU](cpu.md) |
 | The lab | [checking](checking.md), [simulator](simulator.md), [real homes](true-lab.md), [sweep](sweep.md), [the last five](last-five.md), [unseen seeds](unseen-seeds.md), [fresh seeds at the end](smooth-figures.md), [tuning](tuning.md) |
-| Bugs | [each bug that was mended](bugs/README.md), [the check of the promises](checks.md), [tests that were changed](changed-tests.md) and [later ones](changed-tests-2.md), [a check of edges and the new recording](checks-2.md) |
+| Bugs | [each bug that was mended](bugs/README.md), [the check of the promises](checks.md), [tests that were changed](changed-tests.md) and [later ones](changed-tests-2.md), [a check of edges and the new recording](checks-2.md), [a check of ladders and the export](checks-3.md) |
 | Results | [baseline](baseline.md), [measurements](measurements.md), [real machines](real-machines.md), [audit](audit.md), [second audit](audit-2.md) |
