@@ -58,12 +58,12 @@ and it was 3.4 s behind 50 s later, with other faults in between.
 | Fault | Seen on | Outcome |
 | --- | --- | --- |
 | FFmpeg's `tee` drops programs, so the manual's commands for a ladder and for a standby gave no ladder together | dcad5aec | Mended in 823bcb95, and checked |
-| With `--transcode`, every switchover or failover failed the export with a false alarm about audio (5 of 5 events) | dcad5aec | Open on 3e2479a8 |
+| With `--transcode`, every switchover or failover failed the export with a false alarm about audio (5 of 5 events) | dcad5aec | Mended in 7348ffa8: all five folders and a new event export |
 | `export --rung 90p` wrote another rung, and succeeded, while the encoder had a third one in between | f1a45122 | Open on 3e2479a8 |
 | After a reconnection with the languages in another order, the English track had French, and the export succeeded | f1a45122 | Open on 3e2479a8 |
 | `--rung` could not name a rung that was transcoded for only part of an event | f1a45122 | Open on 3e2479a8 |
 | The export said that video was lost at each clean RTMP reconnection. The release does not | dcad5aec | Open on 3e2479a8 |
-| An export that returned to a take after its gap in UDP input wrote an audio frame from before the gap, and failed | f1a45122 | Open on 3e2479a8 |
+| An export that returned to a take after its gap in UDP input wrote an audio frame from before the gap, and failed | f1a45122 | Mended in 8570fc78: that folder exports |
 | A ladder in one program is exported with all its video tracks | 389a4efd | Open on 3e2479a8 |
 | A transcoder's lapse costs the viewers of its rung 2.4 to 3.4 s of picture | dcad5aec | The same on 389a4efd, which acts only from the second lapse |
 | After a failover, `view` may resume behind a gap without a keyframe (4 of the first 15 events). The release does too | f1a45122 | Open |
