@@ -14,8 +14,12 @@ class SkipFinder {
   // For each played segment.
   [[nodiscard]] bool follows_skip(const Segment& segment) {
     const SegmentId last = std::exchange(last_id_, segment.id).value_or(segment.id - 1);
-    goes_on_ = note_pictures(segment, is_new_term(last, segment.id) && !segment.keyframe);
-    return segment.id != last + 1 && !(is_new_term(last, segment.id) && goes_on_.value_or(!segment.keyframe));
+    const bool is_takeover = is_new_term(last, segment.id) || (awaits_picture_ && segment.id == last + 1);
+    goes_on_ = note_pictures(segment, is_takeover && (awaits_picture_ || !segment.keyframe));
+    awaits_picture_ = is_takeover && !goes_on_.has_value() && (awaits_picture_ || !segment.keyframe);
+    if (awaits_picture_) return false;
+    last_born_ = segment.born;
+    return is_takeover ? !has_next_picture() : segment.id != last + 1;
   }
   // Whether that segment has the very next picture, however much later it was born.
   [[nodiscard]] bool has_next_picture() const { return goes_on_ == true; }
@@ -25,7 +29,7 @@ class SkipFinder {
   // between keyframes, but its server's timestamps may have another start, as over RTMP. They then show a
   // skip only if the births allow for it.
   std::optional<bool> note_pictures(const Segment& segment, bool is_spliced) {
-    const Duration later = segment.born - std::exchange(last_born_, segment.born);
+    const Duration later = segment.born - last_born_;
     const std::int64_t longest_skip = (later + kUsualSkew) / 1ms * kTsTicksPerSecond / 1000;
     std::optional<bool> goes_on;
     for (ByteView media = segment.media; media.size() >= kTsPacketBytes;
@@ -47,6 +51,7 @@ class SkipFinder {
   std::int64_t step_ = 0;
   EventTime last_born_;
   std::optional<bool> goes_on_;
+  bool awaits_picture_ = false;  // A term has begun between keyframes, and has had no picture yet.
 };
 
 }  // namespace mixcast

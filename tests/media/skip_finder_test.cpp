@@ -25,5 +25,21 @@ TEST(SkipFinder, EqualTimestampsShowWhatATakeoverHasLeftOut) {
   for (const int resumes : {11, 25, 70}) EXPECT_TRUE(takeover_skips(20s, resumes)) << resumes;
 }
 
+// In a ladder, a term's first segment often has no picture of the rung that is played.
+TEST(SkipFinder, ATakeoverIsJudgedByItsFirstPicture) {
+  const Footage footage = film({.first_stamp = 20s});
+  for (const int resumes : {10, 11, 20, 70}) {
+    SkipFinder finder;
+    for (const Segment& segment : numbered(footage.cuts(0, footage.starts[10]), 1))
+      EXPECT_FALSE(finder.follows_skip(segment));
+    Segment picture = numbered(footage.cuts(footage.starts[resumes], footage.stream.size()), 2).front();
+    Segment empty = picture;
+    empty.media.clear();
+    ++picture.id;
+    EXPECT_FALSE(finder.follows_skip(empty));
+    EXPECT_EQ(finder.follows_skip(picture), resumes != 10) << resumes;
+  }
+}
+
 }  // namespace
 }  // namespace mixcast::testing

@@ -186,6 +186,16 @@ for (const [name, firstPicture, shiftMs, breaks] of [["the very next picture", 2
   });
 }
 
+story("a failover that begins without a picture, and leaves out over a second, makes a break", async (world) => {
+  const media = (id) => new Remuxer().frame({ kind: "picture", pts: id * FRAME_MS, dts: id * FRAME_MS, data: Buffer.from(`picture ${id}`) });
+  const late = (id) => frame(4, signedSegment(1e8 + id, { media: id === 2640 ? Buffer.alloc(188) : media(id), bornMs: id * FRAME_MS }));
+  world.edges.a.segment = (id) => (id < 2610 ? frame(4, signedSegment(id, { media: media(id) })) : id < 2640 ? Buffer.of() : late(id));
+  world.open("a");
+  await world.run(9000);
+  const pictures = world.played.map(({ text }) => Number(text.split("picture ")[1])).filter(Boolean);
+  assert.equal(pictures[pictures.indexOf(2609) + 1], 2650);
+});
+
 story("a viewer that plays only what the stream gives it does not close that stream", async (world) => {
   const { step } = world.viewer;
   let taken = 0;

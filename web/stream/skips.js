@@ -48,7 +48,7 @@ export class SkipFinder {
     const times = decodingTimes(played.media);
     this.#failover = times.length ? null : this.#failoverBefore(played);
     for (const dts of times) if (dts !== this.#last.dts) Object.assign(this.#last, { dts, stepMs: dts - this.#last.dts });
-    Object.assign(this.#last, { id: played.id, bornAt: played.bornAt });
+    Object.assign(this.#last, { id: played.id, bornAt: this.#failover ? this.#last.bornAt : played.bornAt });
   }
 
   /** @param {Segment} next */
