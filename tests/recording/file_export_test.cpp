@@ -5,6 +5,7 @@
 #include <gmock/gmock.h>
 
 #include "media/pes_writer.h"
+#include "media/skew.h"
 #include "origin/archive/rung_names.h"
 #include "origin/export/export.h"
 #include "origin/export/rung_picker.h"
@@ -128,6 +129,26 @@ TEST_F(TsExport, HasAllAudioAndAClockThatStaysJustBeforeItsTimestamps) {
     ASSERT_LT(*packet.dts(), *clock + kTsTicksPerSecond);
   }
   EXPECT_TRUE(clock);
+}
+
+TEST(FileExport, EachLanguageKeepsItsTrackWhenTheEncoderChangesTheirOrder) {
+  const Bytes both = encode({.codecs = "-map 1 -t 3 -c:v libx264 -c:a aac -b:a:1 32k "
+                                       "-metadata:s:a:0 language=eng -metadata:s:a:1 language=fra"});
+  const auto with_audio = [&](const std::string& maps) {
+    return filter("ffmpeg -v error -i - -map 0:v " + maps + " -c copy -f mpegts -", both);
+  };
+  const auto audio_of = [](const Bytes& file, const std::string& language) {
+    return filter("ffmpeg -v error -i - -map 0:m:language:" + language + " -c copy -f adts -", file);
+  };
+  std::vector<Segment> segments;
+  for (const Bytes& connection : {both, with_audio("-map 0:a:1 -map 0:a:0"), with_audio("-map 0:a:1"),
+                                  with_audio("-map 0:a:0 -map_metadata -1")})
+    segments.push_back({.keyframe = true, .media = connection});
+  const Bytes file = exported(player_of(segments), "show.ts");
+  for (const char* language : {"eng", "fra"}) {
+    const Bytes once = audio_of(both, language);
+    EXPECT_TRUE(audio_of(file, language) == join({once, once, once})) << language;
+  }
 }
 
 class RungExport : public ::testing::Test {

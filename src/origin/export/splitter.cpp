@@ -17,6 +17,21 @@ std::pair<Kind, int> family_of(const ElementaryStream& stream) {
   return {stream.kind(), stream.kind() == Kind::kOther ? stream.type : 0};
 }
 
+// Empty if it is undetermined. A video's counts for nothing.
+std::string language_of(const ElementaryStream& stream) {
+  std::string language = stream.language();
+  for (char& letter : language) letter |= 0x20;
+  return stream.kind() == Kind::kVideo || language == "und" ? "" : language;
+}
+
+bool have_one_language(const ElementaryStream& one, const ElementaryStream& other) {
+  return !language_of(one).empty() && language_of(one) == language_of(other);
+}
+
+bool either_lacks_language(const ElementaryStream& one, const ElementaryStream& other) {
+  return language_of(one).empty() || language_of(other).empty();
+}
+
 std::uint8_t usual_pes_stream(Kind kind) {
   if (kind == Kind::kOther) return PesPacket::kPrivateStream;
   return kind == Kind::kVideo ? PesPacket::kVideoStream : PesPacket::kAudioStream;
@@ -71,27 +86,40 @@ Result<> Splitter::read(ByteView media) {
 Result<> Splitter::assign_tracks() {
   if (reader_.tables().streams().empty()) return {};  // A new PAT has come, and its PMT will.
   track_of_pid_.clear();
-  std::map<std::pair<Kind, int>, int> seen;
+  match_tracks(have_one_language);
+  match_tracks(either_lacks_language);
   for (const ElementaryStream& stream : reader_.tables().streams()) {
     if (stream.kind() == Kind::kOther && !keeps_data_) continue;
-    const int ordinal = seen[family_of(stream)]++;
-    auto track = std::ranges::find_if(tracks_, [&](const Track& each) {
-      return family_of(each.stream) == family_of(stream) && each.ordinal == ordinal;
-    });
-    if (track == tracks_.end())
-      track = tracks_.insert(track, {stream, ordinal, usual_pes_stream(stream.kind())});
+    const auto [assigned, is_new] = track_of_pid_.try_emplace(stream.pid, static_cast<int>(tracks_.size()));
+    if (is_new) {
+      const auto ordinal = std::ranges::count(tracks_, family_of(stream),
+                                              [](const Track& each) { return family_of(each.stream); });
+      tracks_.push_back({stream, static_cast<int>(ordinal), usual_pes_stream(stream.kind())});
+    }
+    const Track& track = tracks_[assigned->second];
     if (const Bytes& pmt = reader_.tables().main().section; stream.kind() == Kind::kOther)
       program_descriptors_.assign(&pmt[PMT_HEADER_SIZE],
                                   &pmt[PMT_HEADER_SIZE + pmt_get_desclength(pmt.data())]);
-    if (track->stream.codec() != stream.codec()) {
+    if (track.stream.codec() != stream.codec()) {
       return fail(
           "the encoder changed from {} to {} at {}, and one file cannot hold both. Export each part with "
           "--event, or --from and --to",
-          track->stream.codec(), stream.codec(), to_local_time(born_));
+          track.stream.codec(), stream.codec(), to_local_time(born_));
     }
-    track_of_pid_[stream.pid] = static_cast<int>(track - tracks_.begin());
   }
   return {};
+}
+
+void Splitter::match_tracks(bool (*fits)(const ElementaryStream&, const ElementaryStream&)) {
+  for (const ElementaryStream& stream : reader_.tables().streams()) {
+    for (int index = 0; index < std::ssize(tracks_); ++index) {
+      const ElementaryStream& known = tracks_[index].stream;
+      const auto has_it = [&](const auto& assigned) { return assigned.second == index; };
+      if (family_of(known) == family_of(stream) && fits(known, stream) &&
+          std::ranges::none_of(track_of_pid_, has_it))
+        track_of_pid_.try_emplace(stream.pid, index);
+    }
+  }
 }
 
 void Splitter::note_unassigned(const TsPacket& packet, const ElementaryStream* stream) {

@@ -12,9 +12,9 @@ namespace mixcast {
 
 // Splits archived MPEG-TS into the access units of the main program's tracks, on one unbroken timeline.
 //
-// A track is "the first video" or "the second sound", whichever PID each encoder gave it. FFmpeg picks its
-// streams by PID in the first seconds of an input, so it needs this to see a backup encoder, or sound that
-// begins late.
+// A track is "the first video" or "the French audio", whichever PID each encoder gave it. Audio without a
+// language goes by its order. FFmpeg picks its streams by PID in the first seconds of an input, so it needs
+// this to see a backup encoder, or sound that begins late.
 class Splitter {
  public:
   struct Track {
@@ -61,6 +61,8 @@ class Splitter {
 
   Result<> read(ByteView media);
   Result<> assign_tracks();
+  // Gives each stream that has no track yet the first free one that fits.
+  void match_tracks(bool (*fits)(const ElementaryStream&, const ElementaryStream&));
   void note_unassigned(const TsPacket& packet, const ElementaryStream* stream);
   [[nodiscard]] std::optional<Place> place(const AccessUnit& unit);
   void write(AccessUnit unit);
