@@ -157,6 +157,12 @@ class RungExport : public ::testing::Test {
     ladder = encode({.codecs = "-map 0 -map 1 -c:v libx264 -s:v:1 128x72 -c:a aac -b:a:1 32k " + programs});
     segments = numbered(cuts_of(ladder), 0);
   }
+  void reconnect(const std::vector<Bytes>& connections) {
+    std::vector<Cut> cuts;
+    for (int index = 0; const Bytes& connection : connections)
+      std::ranges::copy(cuts_of(connection, index++ * 4s), std::back_inserter(cuts));
+    segments = numbered(cuts, 0);
+  }
   StreamPlayer rung(const std::string& wish) {
     return [=, this](const SegmentVisitor& visit) {
       picker.emplace(wish, std::vector<std::string>{"large", "small"}, visit);
@@ -197,6 +203,26 @@ TEST_F(RungExport, ARungThatStopsEarlyIsNamed) {
       "-filter:v:1 trim=duration=9 -max_interleave_delta 0 -program st=0:st=1:st=3 -program st=2:st=1:st=3");
   ASSERT_TRUE(play("small"));
   EXPECT_LT(std::chrono::abs(picker->first_outage().value_or(EventTime{}) - (kShowBegins + 9s)), 200ms);
+}
+
+TEST_F(RungExport, ARungIsFollowedByItsSizeWhenAnotherComesBetween) {
+  record("-t 3 -program st=0:st=1 -program st=2:st=1");
+  const Bytes three =
+      encode({.codecs = "-map 0 -map 0 -t 3 -c:v libx264 -s:v:1 144x80 -s:v:2 128x72 -c:a aac "
+                        "-program st=0:st=1 -program st=2:st=1 -program st=3:st=1"});
+  reconnect({ladder, three, ladder});
+  const Bytes small = frame_hashes(ladder, "v:1");
+  const Bytes expected = join({small, frame_hashes(three, "v:2"), small});
+  for (const char* wish : {"72p", "small"}) {
+    EXPECT_TRUE(frame_hashes(exported(rung(wish), "show.ts", true), "v") == expected) << wish;
+    EXPECT_FALSE(picker->first_outage());
+  }
+
+  reconnect({three, ladder});
+  EXPECT_TRUE(frame_hashes(exported(rung("80p"), "show.ts", true), "v") == frame_hashes(three, "v:1"));
+  EXPECT_TRUE(picker->first_outage());
+  ASSERT_TRUE(play("small"));
+  EXPECT_FALSE(picker->first_outage()) << "a name keeps its place if no rung has its size";
 }
 
 TEST_F(RungExport, AStreamOfOneVideoIsRefused) {

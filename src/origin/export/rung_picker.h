@@ -6,6 +6,9 @@
 namespace mixcast {
 
 // Passes on one rung of a recorded ladder: the same bytes that a viewer of that rung got.
+//
+// When the encoder changes its ladder, the rung is followed by its picture's height. If no rung has that any
+// more, one that was asked for by name or place keeps its place, and one asked for by height has an outage.
 class RungPicker {
  public:
   // `wish` is one of the `names`, a height such as "720p", or a place such as "r0".
@@ -21,13 +24,20 @@ class RungPicker {
 
  private:
   Result<> pass_on(Instant until);
+  void update_heights(Ladder& ladder) const;
   Result<> choose(const Ladder& ladder);
+  void follow(const Ladder& ladder);
   void watch_video(const LadderSplitter::Split& split);
 
   std::string wish_;
   LadderSplitter splitter_;
   SegmentVisitor visit_;
-  std::optional<std::size_t> place_;  // In the ladder.
+  std::deque<LadderSplitter::Split> held_;  // From a change of the ladder on.
+  StreamReader ahead_;                      // It has read those.
+  std::optional<std::size_t> place_;        // In the ladder.
+  int height_ = 0;                          // As it first came.
+  std::size_t equals_above_ = 0;            // Rungs of that height.
+  bool is_absent_ = false;
   std::optional<EventTime> others_went_on_;
   std::optional<EventTime> first_outage_;
 };
