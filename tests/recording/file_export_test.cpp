@@ -151,6 +151,17 @@ TEST(FileExport, EachLanguageKeepsItsTrackWhenTheEncoderChangesTheirOrder) {
   }
 }
 
+TEST(FileExport, AnRtmpConnectionThatBeginsWithAudioIsNoLoss) {
+  const Bytes connection =
+      encode({.codecs = fmt::format("-t 3 -c:v libx264 -bf 0 -c:a aac -mpegts_transport_stream_id {}",
+                                    kRemuxedStreamId)});
+  std::vector<Cut> cuts = cuts_of(connection);
+  std::ranges::copy(cuts_of(connection, 4s), std::back_inserter(cuts));
+  Servers servers;
+  servers.act(cuts);
+  EXPECT_FALSE(servers.exported().named);
+}
+
 class RungExport : public ::testing::Test {
  protected:
   void record(const std::string& programs) {

@@ -129,6 +129,10 @@ void PictureIndex::add_packet(const TsPacket& packet, Duration born) {
     realigned_ = true;
     for (auto& [pid, track] : others_) track.next_dts.reset();
   }
+  // A new encoder's audio may come before its first picture.
+  if (!packet.payload().empty() && std::exchange(loss_may_be_restart_, false) && !pictures_.empty() &&
+      packet.random_access() && packet.counter() == 0)
+    pictures_.back().lost_packets = false;
   for (const AccessUnit& unit : reading.begun) begin_picture(unit, born);
   for (const AccessUnit& unit : reading.finished) finish(pictures_, unit);
   if (begins_connection(packet) && !reading.begun.empty()) pictures_.back().reconnects = true;
@@ -156,7 +160,11 @@ void PictureIndex::add_other(const TsPacket& packet, const PacketReading& readin
   if (follows_loss) mark_lack_from(track.position);
   const bool restarts = std::exchange(track.restarts, false);
   if (restarts) track.next_dts.reset();
-  if (!restarts && follows_loss && !pictures_.empty()) pictures_.back().lost_packets = true;
+  if (!restarts && follows_loss && !pictures_.empty()) {
+    const bool is_first = !std::exchange(pictures_.back().lost_packets, true);
+    loss_may_be_restart_ =
+        (is_first || loss_may_be_restart_) && packet.starts_unit() && packet.counter() == 0;
+  }
   if (packet.starts_unit()) track.position = reading.index * kPacket;
   if (reading.kind != ElementaryStream::Kind::kAudio || pictures_.empty()) return;
   if (Picture& picture = pictures_.back(); picture.audio == 0 && packet.pes_stream()) {

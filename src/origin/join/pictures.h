@@ -85,7 +85,8 @@ class PictureIndex {
   std::vector<Picture> pictures_;
   std::map<int, OtherTrack> others_;  // By PID.
   std::int64_t size_ = 0;
-  std::int64_t last_lack_ = -1;  // Where a loss of audio has last shown.
+  std::int64_t last_lack_ = -1;       // Where a loss of audio has last shown.
+  bool loss_may_be_restart_ = false;  // Since the last video packet, counters have only jumped to 0.
   bool remuxed_ = false;
   int pat_counter_ = -1;
   std::pair<int, int> counters_{-1, -1};  // The PAT's and its own, at the last video packet.
