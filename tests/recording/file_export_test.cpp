@@ -236,6 +236,21 @@ TEST_F(RungExport, ARungIsFollowedByItsSizeWhenAnotherComesBetween) {
   EXPECT_FALSE(picker->first_outage()) << "a name keeps its place if no rung has its size";
 }
 
+TEST_F(RungExport, AFileHasOnlyTheHighestRungOfALadderInOneProgram) {
+  const auto videos_in = [&](const char* name) {
+    const Bytes file = exported(player_of(segments), name);
+    return std::ranges::count(filter("ffprobe -v error -select_streams v -show_entries stream=index -of flat "
+                                     "/dev/stdin | grep ^streams",
+                                     file),
+                              '\n');
+  };
+  record("-t 3");
+  for (const char* name : {"show.mp4", "show.ts"}) EXPECT_EQ(videos_in(name), 1) << name;
+  EXPECT_EQ(frame_hashes(exported(player_of(segments), "show.ts"), "v:0"), frame_hashes(ladder, "v:0"));
+  record("-t 3 -s:v:1 160x90");
+  EXPECT_EQ(videos_in("show.mp4"), 2) << "two cameras are no ladder";
+}
+
 TEST_F(RungExport, AStreamOfOneVideoIsRefused) {
   segments = numbered(cuts_of(encode({})), 0);
   EXPECT_THAT(play("large").error(), HasSubstr("no ladder"));

@@ -139,6 +139,11 @@ class Export {
       else
         omissions_.push_back(fmt::format("PID {} is left out, being neither known picture nor sound", pid));
     }
+    for (int track = 0; track < std::ssize(survey_.tracks()); ++track) {
+      if (!survey_.is_lower_rung(track)) continue;
+      passed_over.insert(fmt::format("the rung {}p", survey_.tracks()[track].height));
+      aside_.erase(track);
+    }
     if (!passed_over.empty())
       warn(
           fmt::format("{} leaves out: {}. --rung chooses another quality, a .ts file keeps cues and "
@@ -169,13 +174,14 @@ class Export {
     return write(file, writer.pack(unit));
   }
 
-  // All tracks, or `only` one.
+  // All tracks but the lower rungs, or `only` one.
   Result<> write_again(const Fd& to, std::optional<int> only) const {
     Splitter splitter{is_ts_};
     TsWriter writer{survey_, only};
     return split(splitter, [&](const Splitter::Unit& unit) -> Result<> {
       if (unit.track >= std::ssize(survey_.tracks())) return fail("the archive changed during the export");
-      return !only || unit.track == only ? write(to, writer.pack(unit)) : Result<>{};
+      const bool is_wanted = only ? unit.track == only : !survey_.is_lower_rung(unit.track);
+      return is_wanted ? write(to, writer.pack(unit)) : Result<>{};
     });
   }
 

@@ -62,6 +62,13 @@ void Splitter::finish() {
   write_data();
 }
 
+bool Splitter::is_lower_rung(int track) const {
+  const Track& video = tracks_[track];
+  const auto top = std::ranges::find_if(tracks_, &Track::is_picture);
+  return top != tracks_.end() && video.stream.type == top->stream.type && 0 < video.height &&
+         video.height < top->height;
+}
+
 Result<> Splitter::read(ByteView media) {
   for (const TsPacket packet : ts_packets(media)) {
     PacketReading& reading = reader_.add(packet);
@@ -169,6 +176,9 @@ void Splitter::write(AccessUnit unit) {
   if (unit.damaged && track.stream.kind() == Kind::kAudio) return;
   if (track.stream.syntax() == ElementaryStream::Syntax::kAdts && unit.bytes.size() > 3)
     track.aac_formats.insert(aac_format(unit.bytes));
+  if (const ParameterSets* sets = unit.keyframe ? reader_.parameter_sets(unit.pid) : nullptr;
+      sets != nullptr && sets->format())
+    track.height = std::max<int>(track.height, sets->format()->height);
   units_.push_back({std::move(unit), at->track, at->shift});
 }
 

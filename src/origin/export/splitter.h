@@ -24,6 +24,7 @@ class Splitter {
     std::int64_t stamped_units = 0;
     std::set<int> aac_formats;                // A file can describe only one.
     std::optional<EventTime> unbroken_since;  // The birth of its last unit, if nothing is missing since.
+    int height = 0;                           // Of its largest picture.
 
     [[nodiscard]] bool is_picture() const {
       return stream.kind() == ElementaryStream::Kind::kVideo && ordinal == 0;
@@ -44,6 +45,8 @@ class Splitter {
 
   [[nodiscard]] std::vector<Unit> take_units() { return std::exchange(units_, {}); }
   [[nodiscard]] const std::vector<Track>& tracks() const { return tracks_; }
+  // After finish(): whether it is a smaller video beside the first, which files leave out.
+  [[nodiscard]] bool is_lower_rung(int track) const;
   // They announce the data tracks.
   [[nodiscard]] const Bytes& program_descriptors() const { return program_descriptors_; }
   // The PIDs that carried something of an unknown kind, which may have been picture or sound.

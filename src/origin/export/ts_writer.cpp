@@ -51,7 +51,7 @@ TsWriter::TsWriter(const Splitter& survey, std::optional<int> only) : survey_(su
   Bytes map;
   append_pid_and_descriptors(map, kClockPid, only ? ByteView{} : survey.program_descriptors());
   for (int index = 0; index < std::ssize(survey.tracks()); ++index) {
-    if (only && index != only) continue;
+    if (only ? index != only : survey.is_lower_rung(index)) continue;
     const ElementaryStream& stream = survey.tracks()[index].stream;
     map.push_back(static_cast<std::uint8_t>(stream.type));
     append_pid_and_descriptors(map, kFirstTrackPid + index, stream.descriptors);
