@@ -129,10 +129,7 @@ void PictureIndex::add_packet(const TsPacket& packet, Duration born) {
     realigned_ = true;
     for (auto& [pid, track] : others_) track.next_dts.reset();
   }
-  // A new encoder's audio may come before its first picture.
-  if (!packet.payload().empty() && std::exchange(loss_may_be_restart_, false) && !pictures_.empty() &&
-      packet.random_access() && packet.counter() == 0)
-    pictures_.back().lost_packets = false;
+  excuse_restart(packet);
   for (const AccessUnit& unit : reading.begun) begin_picture(unit, born);
   for (const AccessUnit& unit : reading.finished) finish(pictures_, unit);
   if (begins_connection(packet) && !reading.begun.empty()) pictures_.back().reconnects = true;
@@ -142,6 +139,13 @@ void PictureIndex::add_packet(const TsPacket& packet, Duration born) {
     const bool is_before = !reading.begun.empty() && pictures_.size() > 1;
     pictures_.end()[is_before ? -2 : -1].lost_packets = true;
   }
+}
+
+// A new encoder's audio may come before its first picture.
+void PictureIndex::excuse_restart(const TsPacket& video) {
+  if (video.payload().empty() || !std::exchange(loss_may_be_restart_, false)) return;
+  if (video.random_access() && video.counter() == 0 && !pictures_.empty())
+    pictures_.back().lost_packets = false;
 }
 
 // The ingest begins all continuity counters at 0 for each connection. They may also both wrap at once.

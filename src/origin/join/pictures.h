@@ -74,6 +74,7 @@ class PictureIndex {
   void read_again(int video_pid);
   void add_packet(const TsPacket& packet, Duration born);
   [[nodiscard]] bool begins_connection(const TsPacket& video);
+  void excuse_restart(const TsPacket& video);
   void add_other(const TsPacket& packet, const PacketReading& reading);
   void begin_picture(const AccessUnit& unit, Duration born);
   void mark_lack_from(std::int64_t position);
