@@ -62,8 +62,8 @@ void Subscription::renew(Instant now, SegmentId from, bool sealed, Neighborhood&
 }
 
 void Subscription::pause(Instant now, SegmentId resumed, Instant until, Neighborhood& neighbors) {
-  MIXCAST_TRACE("lane.paused", {"lane", current_->order.lane}, {"for_ms", until - now});
-  renew(now, resumed, current_->order.sealed, neighbors);
+  if (current_) MIXCAST_TRACE("lane.paused", {"lane", current_->order.lane}, {"for_ms", until - now});
+  renew(now, resumed, current_ && current_->order.sealed, neighbors);
   paused_until_ = until;
   owed_since_ = kNever;
 }
