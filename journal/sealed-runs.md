@@ -57,10 +57,27 @@ The aim of no wrong export is missed. All of this is simulated.
 
 | Schedules | Broke a promise | How |
 | --- | --- | --- |
-| 20,000 from seed 91000000, before the last three fixes | 5 | A disk lacks a frame and has no note of it. 91001194, 91005916 and 91007372 still do, and held with the mark. Their logs suggest that the server is out of touch, so that it would not vouch. That was not checked. |
-| 5,000 harsh from seed 93000000, on the final code | 12 | Two exports succeed without frames whose disks are gone after etcd was wiped or rolled back, as at 34a37e05. Six have a moment twice, and three a guessed seam. In 93002970 a server takes over before it has caught up, which is not traced. |
+| 20,000 from seed 91000000, before the last three fixes | 5 | A disk lacks a frame and has no note of it. 91001194, 91005916 and 91007372 held with the mark, and are traced below. |
+| 5,000 harsh from seed 93000000, before the fixes below | 12 | Two exports succeed without frames whose disks are gone after etcd was wiped or rolled back, as at 34a37e05. Six have a moment twice, and three a guessed seam. In 93002970 a server takes over before it has caught up, which is not traced. |
 
 With 101 GB of sparse chunks in 50 events, and 6,300 small files of spares, a real standby was ready 1.9 s after its start, against 1.5 s with an empty folder (two runs, warm cache, busy machine).
+
+## Three gaps that the mark had covered
+
+Two of 5,000 more ordinary schedules left a gap with no note, and held with the mark. The mark had doubted every break, so each case that `cutoff` missed was a regression.
+
+| Cause | Found by | Rule |
+| --- | --- | --- |
+| A `cutoff` is named after etcd's last answer. If the partners met and parted again in one outage of etcd, the second note had the name of the settled first, and was void from the start. | 6641401, 91001194, 91005916, 91007372 | A new doubt takes the next millisecond that has no `met`. |
+| While a server was down, its partner held a term and died, and etcd was rolled back to the first server's term. That server came back, sealed its own term and vouched. | 6642388 | A server that restarts inside an event, after over 1 s without etcd, doubts the time until its election. It need not if it has heard all partners, or is level with one that acts. |
+| The same for a server that keeps running, cut off and without input: etcd is rolled back to the revision that it last saw. | Reasoning from the row above, and then a test | etcd's answer leaves the time without input in doubt. |
+
+The wrong guess was that a rollback always shows. The price is a false alarm for such a gap until the partner is back, since a partner that died at once leaves the same evidence.
+The first attempt doubted all gaps up to the event's end, and so failed exports for later breaks while etcd was answering. These two notes therefore name their last moment.
+
+Of 2,900 fresh schedules from seed 97310000 (1,500 ordinary, 700 harsh and 700 with an End), none had a wrong success. Harsh 97310533 fails for a guessed seam, as it did before.
+
+One case is not covered, and not reproduced: a break in the input that is under 0.6 s long, or over before etcd has been silent for 1 s, with such a rollback after it.
 
 ## What remains
 

@@ -92,8 +92,9 @@ TEST(Failover, ABreakIsAHoleWhileTheOriginCannotKnowWhetherItWasReplaced) {
   EXPECT_TRUE(has_holes(disk));
   show.paths = {};
   show.run_for(2s);
-  EXPECT_FALSE(has_holes(disk));
+  EXPECT_TRUE(has_holes(disk)) << "etcd may have been rolled back";
   show.heal_and_check();
+  EXPECT_FALSE(has_holes(disk));
 }
 
 TEST(Failover, AThirdServerIsMarkedBeforeItStoresWhatFollowsABreakThoughItWasLevelJustNow) {

@@ -54,7 +54,8 @@ class Proof {
         check_witnessed(note);
       if (note.kind == kOpen && !is_sealed(note.term)) check_unsealed(note);
     }
-    for (const Note& note : notes_.cuts_off()) check_cut_off(EventTime{note.number * 1ms});
+    for (const Note& note : notes_.cuts_off())
+      check_cut_off(EventTime{note.number * 1ms}, note.time != EventTime{} ? note.time : kForEver);
     return std::move(doubts_);
   }
 
@@ -309,14 +310,14 @@ class Proof {
     return &*std::ranges::min_element(catalog_.runs(), {}, &StoredRun::began);
   }
 
-  void check_cut_off(EventTime since) {
+  void check_cut_off(EventTime since, EventTime until) {
     const auto event = std::ranges::find_if(events_, [&](const Catalog::Entry& each) {
       return (each.end ? each.end->time.value_or(each.last_born) : each.last_born + kLongestBreak) >= since;
     });
     const std::size_t index = event - events_.begin();
     if (event == events_.end()) return;
     const std::size_t earliest = of_events_[index].begin + (since > event->began ? 1 : 0);
-    add_gaps_until_end(index, std::max(earliest, clip_at(index, since - kMostSkew)), kForEver);
+    add_gaps_until_end(index, std::max(earliest, clip_at(index, since - kMostSkew)), until);
   }
 
   const Catalog& catalog_;

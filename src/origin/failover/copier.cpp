@@ -163,8 +163,9 @@ bool Copier::still_counts(const Note& note, const Notes& theirs, const Numbers& 
   if (note.kind == kSpare) return shelf_.lacks(note.number) || note.term != 0;
   if (note.kind == kSeen) return shelf_.lacks(note.number) && !contains(offered, note.number);
   if (note.kind == kCutOff) return !theirs.of_terms.contains({kMet, note.number});
-  const Note cut_off{kCutOff, note.number};
-  return note.kind != kMet || shelf_.notes().of_terms.contains(cut_off) || unstored_.contains(cut_off);
+  const auto is_voided = [&](const Note& each) { return each.kind == kCutOff && each.number == note.number; };
+  return note.kind != kMet || std::ranges::any_of(shelf_.notes().of_terms, is_voided) ||
+         std::ranges::any_of(unstored_, is_voided);
 }
 
 std::optional<Output> Copier::poll_source(Instant now, Source& source) {

@@ -16,9 +16,25 @@ Note at_time(NoteKind kind, EventTime time, Term term = 0) {
   return {kind, time.time_since_epoch() / 1ms, term};
 }
 
+// A holder that has not said where its event ended may have published all of it after its last write.
+bool has_unconfirmed_end(const Record& record) {
+  return record.ended && record.ending == Ending::kSeen && record.published.number <= record.ended_at;
+}
+
+void extend_while_unfed(Note& doubt, const Seals::View& view, const Shelf& shelf) {
+  if (!view.own.has_input && shelf.inside_event()) doubt.time = *view.clock;
+}
+
+void settle_before(EventTime time, Copier& copier) {
+  for (const Note& note : copier.shelf().notes().cuts_off()) {
+    if (EventTime{note.number * 1ms} < time) copier.note_term({NoteKind::kMet, note.number});
+  }
+}
+
 }  // namespace
 
 void Seals::advance(const View& view) {
+  if (view.clock) watch_restart(view);
   if (view.clock) watch_contact(view);
   if (!copier_.has_unstored(NoteKind::kSeen)) note_lacking(view);
   if (copier_.has_unstored_notes()) return;
@@ -55,6 +71,15 @@ void Seals::note_seen(Witness segment, Term term) {
   };
   if (std::ranges::none_of(notes().of_terms, shows_it))
     copier_.note_term(about(NoteKind::kSeen, segment, term));
+}
+
+// A settled note stays so, and a new doubt about the same time needs a name of its own.
+Note Seals::note_cut_off(EventTime since, EventTime until) {
+  Note note = at_time(NoteKind::kCutOff, since);
+  note.time = floor<std::chrono::milliseconds>(until);
+  while (notes().of_terms.contains({NoteKind::kMet, note.number})) ++note.number;
+  copier_.note_term(note);
+  return note;
 }
 
 void Seals::note_once(const Note& note) {
@@ -114,6 +139,22 @@ void Seals::note_lacking(const View& view) {
   }
 }
 
+// etcd may have been rolled back while we were down, and would not show it.
+void Seals::watch_restart(const View& view) {
+  const auto is_alive = [&](const Partner& each) { return each.alive(view.now); };
+  if (std::ranges::all_of(view.partners, is_alive)) down_since_.reset();
+  for (std::size_t i = 0; const Partner& each : view.partners) {
+    if (copier_.is_level_with(view.now, i++) && is_alive(each) && each.state.acts()) down_since_.reset();
+  }
+  // As short a silence is no doubt for an origin that keeps running either.
+  const Instant up = view.registrar.up_since(view.now);
+  if (down_since_ && up != kNever && *view.clock - (view.now - up) <= *down_since_ + 2 * kRenewalPeriod)
+    down_since_.reset();
+  if (!down_since_ || !view.own.acts()) return;
+  note_cut_off(*down_since_, std::max(*down_since_, *view.clock));
+  down_since_.reset();
+}
+
 // etcd tells of every election, unless it has been wiped or rolled back. Then only the partners can.
 void Seals::watch_contact(const View& view) {
   const Record& record = view.registrar.record();
@@ -121,36 +162,38 @@ void Seals::watch_contact(const View& view) {
   if (asked == kLongAgo) return;
   const Shelf& shelf = copier_.shelf();
   const Instant before = std::exchange(confirmed_, asked);
-  const Note cut_off =
-      at_time(NoteKind::kCutOff, revision_ ? *view.clock - (view.now - before) : shelf.stored().born);
+  const EventTime since = revision_ ? *view.clock - (view.now - before) : shelf.stored().born;
   const bool has_forgotten =
       revision_ ? record.revision < *revision_ : record.term < shelf.stored_term() && shelf.inside_event();
-  // A holder that has not said where its event ended may have published all of it after its last write.
-  if (!revision_ && record.ended && record.ending == Ending::kSeen && !rank_.owns(record.term) &&
-      record.published.number <= record.ended_at)
+  if (!revision_ && has_unconfirmed_end(record) && !rank_.owns(record.term))
     copier_.note_term(at_time(NoteKind::kCutOff, *view.clock));
   revision_ = record.revision;
 
   const auto is_alive = [&](const Partner& each) { return each.alive(view.now); };
   const bool is_silent = view.now - asked > (view.ends ? kSilence : 2 * kRenewalPeriod);
+  const bool is_alone = std::ranges::none_of(view.partners, is_alive);
   if (has_forgotten) {
     until_etcd_answers_.reset();
-    copier_.note_term(cut_off);
+    note_cut_off(since);
   } else if (until_etcd_answers_) {
-    if (!is_silent && record.term <= view.own.term)
-      copier_.note_term({NoteKind::kMet, until_etcd_answers_->number});
-    if (!is_silent) until_etcd_answers_.reset();
+    // A rollback to what we last saw does not show, so a time without input stays in doubt.
+    Note& doubt = *until_etcd_answers_;
+    extend_while_unfed(doubt, view, shelf);
+    if (!is_silent && record.term <= view.own.term) {
+      if (doubt.time != EventTime{}) note_cut_off(EventTime{(doubt.number + 1) * 1ms}, doubt.time);
+      copier_.note_term({NoteKind::kMet, doubt.number});
+    }
+    const bool partner_settled_it = notes().of_terms.contains({NoteKind::kMet, doubt.number});
+    if (!is_silent || (partner_settled_it && is_alone)) until_etcd_answers_.reset();
   } else if (view.own.acts() && is_silent && !std::ranges::all_of(view.partners, is_alive)) {
-    copier_.note_term(until_etcd_answers_.emplace(cut_off));
+    until_etcd_answers_ = note_cut_off(since);
   }
-  if (view.own.role == Role::kDeposed && !std::ranges::any_of(view.partners, is_alive) &&
-      notes().cuts_off().empty() && !copier_.has_unstored(NoteKind::kCutOff))
-    copier_.note_term(cut_off);
+  if (view.own.role == Role::kDeposed && is_alone && notes().cuts_off().empty() &&
+      !copier_.has_unstored(NoteKind::kCutOff))
+    note_cut_off(since);
   if (!view.completeness.is_level_with_all()) return;
   until_etcd_answers_.reset();
-  for (const Note& note : notes().cuts_off()) {
-    if (EventTime{note.number * 1ms} < *view.clock - kFresh) copier_.note_term({NoteKind::kMet, note.number});
-  }
+  settle_before(*view.clock - kFresh, copier_);
 }
 
 }  // namespace mixcast::standby

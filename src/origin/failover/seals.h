@@ -25,7 +25,9 @@ class Seals {
   };
 
   // `disk` is as disk_id() gives it.
-  Seals(Rank rank, SegmentId disk, Copier& copier) : rank_(rank), disk_(disk), copier_(copier) {}
+  Seals(Rank rank, SegmentId disk, Copier& copier) : rank_(rank), disk_(disk), copier_(copier) {
+    if (copier.shelf().inside_event()) down_since_ = copier.shelf().stored().born;
+  }
 
   void advance(const View& view);
 
@@ -43,10 +45,12 @@ class Seals {
  private:
   [[nodiscard]] const Notes& notes() const { return copier_.shelf().notes(); }
   [[nodiscard]] Note began(Term term) const { return {NoteKind::kBegan, disk_, term}; }
+  Note note_cut_off(EventTime since, EventTime until = {});
   void note_once(const Note& note);
   void seal_ended(const State& state);
   void seal_past_terms(const View& view);
   void note_lacking(const View& view);
+  void watch_restart(const View& view);
   void watch_contact(const View& view);
 
   Rank rank_;
@@ -60,6 +64,8 @@ class Seals {
   std::optional<std::int64_t> revision_;
   Instant confirmed_ = kLongAgo;
   std::optional<Note> until_etcd_answers_;
+  // Of a process that began in the middle of an event, until a partner or a note answers for that time.
+  std::optional<EventTime> down_since_;
 };
 
 }  // namespace mixcast::standby

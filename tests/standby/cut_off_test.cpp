@@ -1,0 +1,111 @@
+// An export fails at a gap in which a partner may have published unheard, whatever etcd says afterwards.
+
+#include "lab/failover/schedule.h"
+#include "tests/standby/show.h"
+
+namespace mixcast::lab::failover {
+namespace {
+
+using ::testing::IsEmpty;
+
+// B takes over and dies, and etcd is restored to what A last saw of it.
+void run_forgotten_term(Show& show) {
+  show.run_for(100ms);
+  const standby::Record backup = show.etcd.record;
+  show.run_for(5s);
+  ASSERT_TRUE(show.acts(kB));
+  show.kill(kB);
+  show.run_for(1s);
+  show.restore_etcd(backup);
+}
+
+void expect_hole_until_partner_is_back(Show& show) {
+  ASSERT_TRUE(show.acts(kA));
+  ASSERT_FALSE(show.holds_every_frame(kA));
+  EXPECT_TRUE(has_holes(show.machine(kA).disk));
+  show.etcd.down = 0;
+  show.heal_and_check();
+  EXPECT_FALSE(has_holes(show.machine(kA).disk));
+}
+
+TEST(CutOff, IsNotedAgainAfterThePartnersHaveMetInTheSameOutageOfEtcd) {
+  Show show;
+  show.open();
+  show.etcd.down = 1;
+  show.kill(kB);
+  show.run_for(2s);
+  show.start(kB);
+  show.run_for(8s);
+  ASSERT_THAT(show.machine(kA).disk.notes.cuts_off(), IsEmpty());
+  show.cut(kA, {kB, kEtcd, kAudience});
+  show.machine(kA).unfed = 1;
+  show.etcd.down = 0;
+  show.run_for(6s);
+  ASSERT_TRUE(show.acts(kB));
+  show.machine(kA).unfed = 0;
+  show.run_for(3s);
+  expect_hole_until_partner_is_back(show);
+}
+
+TEST(CutOff, AServerThatRestartsAloneDoubtsTheTimeThatItWasDown) {
+  Show show;
+  show.open();
+  show.kill(kA);
+  show.cut(kB, {kAudience});  // So no viewer tells of its term.
+  run_forgotten_term(show);
+  show.start(kA);
+  show.run_for(6s);
+  expect_hole_until_partner_is_back(show);
+}
+
+TEST(CutOff, ANoteWithAnEndDoubtsNoLaterGap) {
+  Show show;
+  show.open();
+  const EventTime since = wall_clock_at(show.agenda.now());
+  show.run_for(15s);
+  show.machine(kA).unfed = show.machine(kB).unfed = 1;
+  show.run_for(2s);
+  show.machine(kA).unfed = show.machine(kB).unfed = 0;
+  show.run_for(3s);
+  for (const Duration span : {2s, 16s}) {
+    Note note{NoteKind::kCutOff, since.time_since_epoch() / 1ms};
+    note.time = since + span;
+    Disk disk = show.machine(kA).disk;
+    disk.notes.add(note);
+    EXPECT_EQ(has_holes(disk), span == 16s);
+  }
+}
+
+TEST(CutOff, EtcdSettlesATimeWithInput) {
+  Show show;
+  show.open();
+  show.kill(kB);
+  show.run_for(1s);
+  show.cut(kA, {kEtcd});
+  show.run_for(2s);
+  ASSERT_FALSE(show.machine(kA).disk.notes.cuts_off().empty());
+  show.paths = {};
+  show.run_for(2s);
+  EXPECT_THAT(show.machine(kA).disk.notes.cuts_off(), IsEmpty());
+}
+
+TEST(CutOff, EtcdDoesNotSettleATimeWithoutInput) {
+  Show show;
+  show.open();
+  show.cut(kA, {kB, kEtcd, kAudience});
+  show.machine(kA).unfed = 1;
+  run_forgotten_term(show);
+  show.paths = {};
+  show.machine(kA).unfed = 0;
+  show.run_for(6s);
+  expect_hole_until_partner_is_back(show);
+}
+
+TEST(CutOff, SchedulesWithAnUnheardSuccessorBreakNoPromise) {
+  for (const int seed : {6641401, 6642388, 91001194, 91005916, 91007372})
+    EXPECT_THAT(run_schedule(seed)->checkers.violations(), IsEmpty())
+        << "mixcast-lab failover --count 1 --seed " << seed;
+}
+
+}  // namespace
+}  // namespace mixcast::lab::failover
