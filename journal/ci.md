@@ -26,3 +26,13 @@ That is one run. The changes were not timed apart, except ccache: with it, a sec
 
 **What is left.** The aim is 15 minutes. The load during the real-time pass was only 6 to 11, so the claims of 2, 3, 8 and 12 cores are about three times too wide.
 Halving them should save five minutes, but needs repeated runs to show that nothing starves. The simulation of 10,000 viewers should begin first.
+
+## With a ladder
+
+A count of each script's CPU, in steps of 2 s, showed a mean of at most 2.0 cores and a peak of 4.0. So the claims of 12 and 8 cores became 7 and 4.
+The ladder's new scripts took that gain back: on a busy machine, the plain real-time tests alone took 412 s, and the sanitized ones 321 s.
+
+`nice` did not protect real-time tests from compilers in other terminals, because Linux shares the CPU among autogroups first.
+
+The sanitized scenario tests found two faults that the plain build passed over: the auction read past its last place when a neighbor returned to a rung,
+and a lane was paused after it had lost its order.
