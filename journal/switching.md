@@ -105,3 +105,9 @@ Fresh seeds, before the last rule on the yield unless marked.
 | Narrow downlinks | 1 of 60 runs | 2,198 | | 59% | 7.9% |
 
 Two earlier sets of 60 fresh seeds of the narrow downlinks had one broken run and none. Most of their bad minutes are waits for a keyframe, which comes every 8.3 s.
+
+## A viewer that is already behind
+
+Real Chromium, whose downlink fell from 20,000 to 700 kbit/s, lost 2.5 s of pictures in 3 of 7 runs on a busy machine. Our reading is that it waited too long for two
+readings that agree, so that its last switch point had played. A viewer that is already behind now believes the first reading. Ten runs of ten then lost nothing.
+The table above was not measured again.

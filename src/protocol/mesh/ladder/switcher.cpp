@@ -176,7 +176,7 @@ void Switcher::choose(Instant now, const Level& level, Playback& playback, Joine
 
 // A second swarm that fills the downlink goes before the picture suffers, without waiting for a measurement.
 void Switcher::watch_downlink(Instant now, const Level& level, bool behind) {
-  if (const auto reading = downlink_.take(); reading && reading->windows + int{behind} >= kSureWindows) {
+  if (const auto reading = downlink_.take(); reading && (behind || reading->windows >= kSureWindows)) {
     MIXCAST_TRACE("downlink.full", {"kbps", reading->bandwidth.to_kbps()}, {"drops", reading->drops});
     chooser_.note_downlink(now, reading->bandwidth, reading->drops);
   }
