@@ -109,5 +109,5 @@ Two earlier sets of 60 fresh seeds of the narrow downlinks had one broken run an
 ## A viewer that is already behind
 
 Real Chromium, whose downlink fell from 20,000 to 700 kbit/s, lost 2.5 s of pictures in 3 of 7 runs on a busy machine. Our reading is that it waited too long for two
-readings that agree, so that its last switch point had played. A viewer that is already behind now believes the first reading. Ten runs of ten then lost nothing.
+readings that agree, so that its last switch point had played. A viewer that is already behind now believes the first reading. Then 5 of 26 runs lost pictures, so a cause remains. One guess is that a high reading sends the viewer to a middle rung first.
 The table above was not measured again.
