@@ -111,5 +111,7 @@ Two earlier sets of 60 fresh seeds of the narrow downlinks had one broken run an
 Real Chromium, whose downlink fell from 20,000 to 700 kbit/s, lost 2.5 s of pictures in 3 of 7 runs on a busy machine. Our reading is that it waited too long for two
 readings that agree, so that its last switch point had played. A viewer that is already behind now believes the first reading. Then 5 of 26 runs lost pictures, so a cause remains. We guessed that a high reading sends the viewer to a middle rung first,
 and demanded twice a rung's rate for a jump. One of 14 runs still failed, so that rule was not kept. Only in that run did the page open the HTTP stream, from 2 to 4 s after the downlink fell.
-Probably the mesh is silent for 500 ms after the jump, `Supply` takes that for a cut, and the stream's old rung then fills the narrow line.
+The stream is only a symptom: when the page waited 1.2 s of silence instead of 0.5, 2 of 16 runs failed, and the stream opened later.
+`Switcher::jump` closes every link, so the silence is probably a handshake that is lost on the full line. Simply adopting the edge's link before leaving the old rung failed 16 of 16 runs
+on a busier machine, though the simulated stories passed. Neither change was kept.
 The table above was not measured again.
