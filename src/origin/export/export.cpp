@@ -221,6 +221,8 @@ class Export {
       inform(*why + ", so it is encoded anew");
       std::ranges::copy(encode_anew(track, input), std::back_inserter(outputs));
     }
+    // With its index first, the file plays from a web host before all of it has come.
+    if (file_.extension() != ".mkv") outputs.insert(outputs.end(), {"-movflags", "+faststart"});
     inputs.insert(inputs.end(), outputs.begin(), outputs.end());
     inputs.push_back("file:" + draft.string());
     return inputs;
