@@ -218,6 +218,28 @@ Result<Chunk> read_chunk(const Path& path, SegmentId synced) {
   });
 }
 
+Result<> read_records(const Path& path, std::size_t offset,
+                      const std::function<bool(Segment, std::size_t)>& visit) {
+  constexpr std::size_t kWindowBytes = 8 * kEdgeBytes;
+  const auto salt = salt_in_name(path);
+  if (!salt) return fail("{}", salt.error());
+  const Fd file{::open(path.c_str(), O_RDONLY | O_CLOEXEC)};
+  if (!file) return fail_errno("cannot read {}", path.string());
+  for (bool at_end = false; !at_end;) {
+    const Bytes window = read_edge(file, offset, kWindowBytes);
+    at_end = window.size() < kWindowBytes;
+    std::size_t at = 0;
+    while (at < window.size() - (at_end ? 0 : kEdgeBytes)) {
+      auto record = read_record(window, *salt, at, offset);
+      if (record && !visit(std::move(record->segment), offset + at)) return {};
+      at = record ? record->end
+                  : std::min(next_magic(window, at), kWindowBytes - (at_end ? 0 : kMagic.size()));
+    }
+    offset += at;
+  }
+  return {};
+}
+
 Result<Chunk> read_chunk_edges(const ChunkFile& file) {
   const auto salt = salt_in_name(file.path);
   const Fd fd{::open(file.path.c_str(), O_RDONLY | O_CLOEXEC)};

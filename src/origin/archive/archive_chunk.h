@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -55,6 +56,10 @@ Bytes encode_commit(std::span<const Segment> segments, Salt salt, std::size_t of
 // what follows them for a part of it, unless that is numbered up to `synced`, which is known to have been.
 Chunk parse_chunk(ByteView bytes, std::optional<Salt> salt, SegmentId synced = -1);
 Result<Chunk> read_chunk(const Path& path, SegmentId synced = -1);
+// Visits the readable records from `offset` on, each with its own offset, until `visit` returns false. It
+// reads little more of the file than those.
+Result<> read_records(const Path& path, std::size_t offset,
+                      const std::function<bool(Segment, std::size_t)>& visit);
 
 inline constexpr SegmentId kAllSynced = INT64_MAX;
 

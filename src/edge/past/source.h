@@ -1,0 +1,32 @@
+#pragma once
+
+#include <stop_token>
+
+#include "edge/past/format.h"
+
+namespace mixcast::past {
+
+struct Answer {
+  enum class Kind {
+    kLater,  // It cannot be had now.
+    kAbsent,
+    kFound,
+  };
+
+  Kind kind = Kind::kLater;
+  std::string file;          // It has been verified.
+  bool is_final = false;     // Of a slice.
+  std::optional<Head> head;  // What the file says, if it is the head.
+};
+
+// Where a server gets the past: an origin from its archive, and an edge from an origin. The calls block, and
+// several threads make them at once. `folder` is the path under which any server has the files now.
+class Source {
+ public:
+  virtual ~Source() = default;
+  [[nodiscard]] virtual Answer fetch_head(const std::string& folder, const std::stop_token& stop) = 0;
+  [[nodiscard]] virtual Answer fetch_slice(const std::string& folder, const SliceName& name,
+                                           const std::stop_token& stop) = 0;
+};
+
+}  // namespace mixcast::past

@@ -1,0 +1,80 @@
+#include "edge/past/store.h"
+
+#include <sys/resource.h>
+
+namespace mixcast::past {
+namespace {
+
+using Kind = Answer::Kind;
+
+constexpr std::size_t kMostFetches = 16;
+constexpr Duration kRetryAfter = 200ms;
+constexpr Duration kProvisionalFor = 5s;
+constexpr std::size_t kEntryOverhead = 512;
+constexpr int kNiceness = 5;
+
+std::size_t cost_of(const Store::Entry& entry) { return kEntryOverhead + entry.file->size(); }
+
+// A thread inherits the priority that a server claims for its live viewers.
+std::future<Answer> in_background(std::function<Answer()> fetch) {
+  return std::async(std::launch::async, [fetch = std::move(fetch)] {
+    setpriority(PRIO_PROCESS, 0, kNiceness);
+    return fetch();
+  });
+}
+
+bool is_done(const std::future<Answer>& fetch) { return fetch.wait_for(0s) == std::future_status::ready; }
+
+}  // namespace
+
+void Store::refresh_head(Instant now, const std::string& folder, Duration most_age) {
+  if (head_fetch_.valid() && is_done(head_fetch_)) {
+    Answer answer = head_fetch_.get();
+    head_checked_ = now;
+    if (answer.kind != Kind::kLater) {
+      head_heard_ = now;
+      head_ = std::move(answer.head);
+      head_file_ = std::make_shared<const std::string>(std::move(answer.file));
+    }
+  }
+  if (head_fetch_.valid() || now - head_asked_ < most_age) return;
+  head_asked_ = now;
+  head_fetch_ = in_background([this, folder] { return source_->fetch_head(folder, stop_.get_token()); });
+}
+
+Store::Entry Store::slice(Instant now, const std::string& folder, const SliceName& name) {
+  collect_slices(now);
+  const std::string key = name.to_string();
+  if (const auto found = by_name_.find(key); found != by_name_.end()) {
+    entries_.splice(entries_.begin(), entries_, found->second);
+    if (now < found->second->second.expires) return found->second->second;
+    drop(found->second);
+  }
+  if (fetches_.size() < kMostFetches && !fetches_.contains(key))
+    fetches_[key] =
+        in_background([this, folder, name] { return source_->fetch_slice(folder, name, stop_.get_token()); });
+  return {};
+}
+
+void Store::collect_slices(Instant now) {
+  for (auto& [key, fetch] : fetches_) {
+    if (!is_done(fetch)) continue;
+    Answer answer = fetch.get();
+    const Instant expires =
+        answer.is_final ? kNever : now + (answer.kind == Kind::kFound ? kProvisionalFor : kRetryAfter);
+    entries_.emplace_front(
+        key, Entry{answer.kind, std::make_shared<const std::string>(std::move(answer.file)), expires});
+    by_name_[key] = entries_.begin();
+    bytes_ += cost_of(entries_.front().second);
+    while (bytes_ > most_bytes_ && entries_.size() > 1) drop(std::prev(entries_.end()));
+  }
+  std::erase_if(fetches_, [](const auto& each) { return !each.second.valid(); });
+}
+
+void Store::drop(Entries::iterator entry) {
+  bytes_ -= cost_of(entry->second);
+  by_name_.erase(entry->first);
+  entries_.erase(entry);
+}
+
+}  // namespace mixcast::past

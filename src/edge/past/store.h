@@ -1,0 +1,62 @@
+#pragma once
+
+#include <future>
+#include <list>
+#include <map>
+
+#include "edge/past/source.h"
+
+namespace mixcast::past {
+
+// Keeps the head and the most recently used slices in memory. It never blocks: a miss begins one fetch on
+// another thread, however many requests wait for it.
+class Store {
+ public:
+  using File = std::shared_ptr<const std::string>;
+  struct Entry {
+    Answer::Kind kind = Answer::Kind::kLater;
+    File file;
+    Instant expires = kNever;
+  };
+
+  static constexpr std::size_t kMemoryBytes = 256 << 20;
+
+  explicit Store(std::shared_ptr<Source> source, std::size_t most_bytes = kMemoryBytes)
+      : source_(std::move(source)), most_bytes_(most_bytes) {}
+  ~Store() { stop_.request_stop(); }
+
+  // Fetches the head if it is older than that.
+  void refresh_head(Instant now, const std::string& folder, Duration most_age);
+  // The last that came. Nothing if rewind is off, or no source has answered yet.
+  [[nodiscard]] const std::optional<Head>& head() const { return head_; }
+  [[nodiscard]] const File& head_file() const { return head_file_; }
+  // When a fetch of the head last ended, and when one last got an answer.
+  [[nodiscard]] Instant head_checked() const { return head_checked_; }
+  [[nodiscard]] Instant head_heard() const { return head_heard_; }
+
+  // Ask again after kLater.
+  [[nodiscard]] Entry slice(Instant now, const std::string& folder, const SliceName& name);
+  [[nodiscard]] std::size_t bytes_held() const { return bytes_; }
+
+ private:
+  using Entries = std::list<std::pair<std::string, Entry>>;
+
+  void collect_slices(Instant now);
+  void drop(Entries::iterator entry);
+
+  std::shared_ptr<Source> source_;
+  std::size_t most_bytes_;
+  std::optional<Head> head_;
+  File head_file_;
+  Instant head_asked_ = kLongAgo;
+  Instant head_checked_ = kLongAgo;
+  Instant head_heard_ = kLongAgo;
+  Entries entries_;  // The most recently used comes first.
+  std::map<std::string, Entries::iterator> by_name_;
+  std::size_t bytes_ = 0;
+  std::stop_source stop_;
+  std::future<Answer> head_fetch_;
+  std::map<std::string, std::future<Answer>> fetches_;
+};
+
+}  // namespace mixcast::past

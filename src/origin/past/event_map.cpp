@@ -1,0 +1,131 @@
+#include "origin/past/event_map.h"
+
+#include <ranges>
+
+namespace mixcast::past {
+
+Result<EventMap> EventMap::read(const Path& folder, const EventMap& before) {
+  // The notes come first: an end is noted only after its last segment is stored.
+  auto notes = read_notes(folder);
+  if (!notes) return fail("{}", notes.error());
+  auto chunks = summarize_archive(folder);
+  if (!chunks) return fail("{}", chunks.error());
+  StoredRuns runs;
+  for (const ChunkSummary& chunk : *chunks) runs.add(chunk);
+  const Catalog catalog{std::move(runs), std::move(*notes), read_run_notes(folder), silence_in(folder)};
+
+  EventMap map;
+  if (catalog.events().empty()) return map;
+  map.event_ = catalog.events().back();
+  map.add_stretches(catalog);
+  for (ChunkSummary& chunk : *chunks) map.add_chunk(std::move(chunk), before);
+  const auto order = [](const Keyframe& each) { return std::pair{each.stretch, each.number}; };
+  std::ranges::sort(map.keyframes_, {}, order);
+  map.keyframes_.erase(std::ranges::unique(map.keyframes_, {}, order).begin(), map.keyframes_.end());
+  // A successor's clock may be behind.
+  for (EventTime latest; Keyframe & each : map.keyframes_) each.born = latest = std::max(latest, each.born);
+  return map;
+}
+
+void EventMap::add_stretches(const Catalog& catalog) {
+  std::vector<StoredRun> runs;
+  std::ranges::copy_if(catalog.runs(), std::back_inserter(runs),
+                       [&](const StoredRun& run) { return run.event + 1 == catalog.events().size(); });
+  lowest_ = runs.empty() ? 0 : runs.front().first;
+  std::erase_if(
+      runs, [&](const StoredRun& run) { return run.is_gone() || catalog.overruns(run.first, run.began); });
+  std::ranges::stable_sort(runs, {}, &StoredRun::began);
+  for (const StoredRun& run : runs) {
+    const bool follows_hole = run.previous != 0 && catalog.holder_of(run.previous) == nullptr;
+    if (stretches_.empty()) {
+      has_beginning_ = !follows_hole || run.follows_end() || run.joint == Joint::kBeginsArchive;
+    } else {
+      Stretch& before = stretches_.back();
+      const bool is_spliced =
+          run.joint == Joint::kExact && before.first <= run.previous && run.previous <= before.last;
+      if (is_spliced) before.last = run.previous;
+      if (!is_spliced) before.until = std::min(before.until, run.began);
+      before.precedes_hole = follows_hole;
+    }
+    stretches_.push_back({run.first, run.last});
+    if (catalog.overruns(run.last, run.last_born)) stretches_.back().until = *event_->end->time;
+  }
+  if (event_->end && !stretches_.empty())
+    stretches_.back().precedes_hole = catalog.holder_of(event_->end->last) == nullptr;
+}
+
+void EventMap::add_chunk(ChunkSummary chunk, const EventMap& before) {
+  const auto overlaps = [&](const Stretch& each) {
+    return chunk.head.id <= each.last && each.first <= chunk.last;
+  };
+  if (std::ranges::none_of(stretches_, overlaps)) return;
+  if (!chunk.indexed) {
+    const auto known = before.chunks_.find(chunk.file.path);
+    const ChunkSummary old = known != before.chunks_.end() ? known->second : ChunkSummary{};
+    chunk.keyframes = old.keyframes;
+    const auto note = [&](const Segment& segment, std::size_t offset) {
+      if (segment.keyframe && segment.id > old.last)
+        chunk.keyframes.push_back({segment.id, segment.born, offset});
+      return segment.id < chunk.last;
+    };
+    const std::size_t from = old.keyframes.empty() ? 0 : old.keyframes.back().offset;
+    if (chunk.last > old.last && !read_records(chunk.file.path, from, note)) return;
+  }
+  for (std::size_t i = 0; i < stretches_.size(); ++i) {
+    const Stretch& stretch = stretches_[i];
+    for (const auto& [number, born, offset] : chunk.keyframes) {
+      if (stretch.first <= number && number <= stretch.last && born < stretch.until)
+        keyframes_.push_back({born, number, i});
+    }
+  }
+  const std::string path = chunk.file.path;
+  chunks_[path] = std::move(chunk);
+}
+
+std::size_t EventMap::keyframe_from(EventTime time) const {
+  return std::ranges::lower_bound(keyframes_, time, {}, &Keyframe::born) - keyframes_.begin();
+}
+
+EventMap::Reading EventMap::read_between(std::size_t first, std::size_t end) const {
+  // Audio that goes on without pictures must not fill the memory.
+  constexpr SegmentId kMostSegments = 20'000;
+  Reading reading;
+  if (first == end) return reading;
+  const Keyframe from = keyframes_[first];
+  const Keyframe to =
+      end < keyframes_.size() ? keyframes_[end] : Keyframe{{}, INT64_MAX, stretches_.size() - 1};
+  bool decodable = true;
+  for (std::size_t i = from.stretch; i <= to.stretch; ++i) {
+    const Stretch& stretch = stretches_[i];
+    SegmentId expected = i == from.stretch ? from.number : stretch.first;
+    const SegmentId last =
+        std::min({stretch.last, i == to.stretch ? to.number - 1 : stretch.last, expected + kMostSegments});
+    for (auto& [number, segment] : read_numbers(expected, last)) {
+      if (number != std::exchange(expected, number + 1)) decodable = reading.is_whole = false;
+      decodable = decodable || segment.keyframe;
+      if (decodable && segment.born < stretch.until) reading.segments.push_back(std::move(segment));
+    }
+    const bool leaves_stretch = i < to.stretch || end == keyframes_.size();
+    if (expected <= last || (leaves_stretch && stretch.precedes_hole)) decodable = reading.is_whole = false;
+  }
+  return reading;
+}
+
+// A copy may stand in for a damaged record.
+std::map<SegmentId, Segment> EventMap::read_numbers(SegmentId first, SegmentId last) const {
+  std::map<SegmentId, Segment> found;
+  const auto take = [&](Segment segment, std::size_t /*offset*/) {
+    const SegmentId number = segment.id;
+    if (first <= number && number <= last) found.emplace(number, std::move(segment));
+    return number < last;
+  };
+  for (const auto& [path, chunk] : chunks_) {
+    if (last < first || chunk.last < first || last < chunk.head.id) continue;
+    const auto after = std::ranges::upper_bound(chunk.keyframes, first, {}, &ChunkSummary::Keyframe::number);
+    std::ignore =
+        read_records(chunk.file.path, after == chunk.keyframes.begin() ? 0 : after[-1].offset, take);
+  }
+  return found;
+}
+
+}  // namespace mixcast::past
