@@ -28,6 +28,7 @@ foreach(name IN LISTS pages)
   embed(${name} ${web}/${name})
 endforeach()
 embed(mpegts.js ${modules}/mpegts.js/dist/mpegts.js)
+embed(hls.js ${modules}/hls.js/dist/hls.min.js)
 embed(uplot.js ${modules}/uplot/dist/uPlot.iife.min.js)
 embed(uplot.css ${modules}/uplot/dist/uPlot.min.css)
 
@@ -38,7 +39,7 @@ file(MAKE_DIRECTORY ${page}/player ${CMAKE_CURRENT_BINARY_DIR}/player)
 set(built ${web}/../build-wasm)
 embed(caption_decoder.js ${built}/caption_decoder.js)
 file(GLOB page_files ${built}/index.html ${built}/software_verifier.js ${built}/viewer.wasm ${built}/worker.js
-     ${built}/caption_decoder.js ${modules}/mpegts.js/dist/mpegts.js
+     ${built}/caption_decoder.js ${built}/rewind.js ${modules}/mpegts.js/dist/mpegts.js
      ${web}/peer.js ${web}/safety_net.js ${web}/style.css ${web}/player/bytes.js ${web}/player/segments.js)
 file(GLOB_RECURSE stale ${page}/*)
 foreach(path IN LISTS page_files)

@@ -87,11 +87,11 @@ std::string audio_renditions(const std::string& folder, const std::vector<Elemen
   return text;
 }
 
-std::string bandwidths(const std::vector<HlsChunk>& chunks) {
+std::string bandwidths(const HlsVariant& variant) {
   double peak = 0;
   double bits = 0;
   double seconds = 0;
-  for (const HlsChunk& chunk : chunks) {
+  for (const HlsChunk& chunk : variant.chunks) {
     // One that was broken off is little more than its keyframe.
     const double length = std::max(to_seconds(chunk.length), 0.4);
     const double size = 8.0 * static_cast<double>(chunk.media->size());
@@ -99,7 +99,8 @@ std::string bandwidths(const std::vector<HlsChunk>& chunks) {
     bits += size;
     seconds += length;
   }
-  return fmt::format("BANDWIDTH={:.0f},AVERAGE-BANDWIDTH={:.0f}", peak * kPeakMargin, bits / seconds);
+  return fmt::format("BANDWIDTH={:.0f},AVERAGE-BANDWIDTH={:.0f}", peak * kPeakMargin,
+                     variant.average ? 1000 * variant.average->to_kbps() : bits / seconds);
 }
 
 Bytes pmt_of(const ProgramMap& program, const ElementaryStream& track) {
@@ -135,7 +136,7 @@ std::optional<std::string> master_playlist(const std::vector<HlsVariant>& varian
     if (contents.captions)
       captions = "#EXT-X-MEDIA:TYPE=CLOSED-CAPTIONS,GROUP-ID=\"cc\",NAME=\"CC1\",INSTREAM-ID=\"CC1\"\n";
     streams += fmt::format("#EXT-X-STREAM-INF:{},RESOLUTION={}x{},CODECS=\"{}\"{}{}\n{}/{}{}\n",
-                           bandwidths(variant.chunks), contents.picture->width, contents.picture->height,
+                           bandwidths(variant), contents.picture->width, contents.picture->height,
                            fmt::join(contents.codecs, ","), is_split ? ",AUDIO=\"audio\"" : "",
                            contents.captions ? ",CLOSED-CAPTIONS=\"cc\"" : "", variant.folder,
                            is_split ? fmt::format("{}/", *contents.video_pid) : "", kHlsPlaylistName);

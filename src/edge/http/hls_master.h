@@ -10,6 +10,7 @@ namespace mixcast {
 struct HlsVariant {
   std::string folder;
   std::vector<HlsChunk> chunks;  // Those that its playlist lists. Not empty.
+  std::optional<Rate> average;   // Of all its chunks, if only the densest is given.
 };
 
 // A master playlist (RFC 8216, 4.3.4) of these variants, which have the same audio. With several audio
