@@ -4,6 +4,7 @@
 //
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/post.hpp>
 #include <boost/asio/ssl/host_name_verification.hpp>
 #include <boost/asio/use_awaitable.hpp>
 #include <boost/beast/core.hpp>
@@ -20,8 +21,8 @@ namespace asio = boost::asio;
 namespace beast = boost::beast;
 using asio::use_awaitable;
 using Task = asio::awaitable<void>;
-using Request = beast::http::request<beast::http::string_body>;
-using Response = beast::http::response<beast::http::string_body>;
+using Question = beast::http::request<beast::http::string_body>;
+using Reply = beast::http::response<beast::http::string_body>;
 
 std::vector<std::string> ask_the_system(const std::string& name) {
   asio::io_context io;
@@ -85,13 +86,17 @@ class Client::Connection {
     if (!tls.key.empty()) tls_.use_private_key_file(tls.key, asio::ssl::context::pem);
   }
 
-  Response exchange(Request request, Duration patience) {
+  Reply exchange(Question request, Duration patience, const std::stop_token& stop) {
     request.set(beast::http::field::host, authority_);
     request.prepare_payload();
-    Response response;
+    Reply response;
     std::exception_ptr failure;
     asio::co_spawn(io_, converse(request, response, patience),
                    [&](std::exception_ptr thrown) { failure = thrown; });
+    const auto hang_up = [this] {
+      if (stream_) stream_->next_layer().close();
+    };
+    const std::stop_callback on_stop{stop, [&] { asio::post(io_, hang_up); }};
     io_.restart();
     io_.run();
     if (failure || !response.keep_alive()) stream_.reset();
@@ -100,7 +105,7 @@ class Client::Connection {
   }
 
  private:
-  Task converse(const Request& request, Response& response, Duration patience) {
+  Task converse(const Question& request, Reply& response, Duration patience) {
     const bool fresh = !stream_;
     if (fresh) stream_.emplace(io_, tls_);
     stream_->next_layer().expires_after(patience);
@@ -112,7 +117,7 @@ class Client::Connection {
     }
   }
 
-  static Task ask(auto& stream, const Request& request, Response& response) {
+  static Task ask(auto& stream, const Question& request, Reply& response) {
     beast::flat_buffer buffer;
     co_await beast::http::async_write(stream, request, use_awaitable);
     co_await beast::http::async_read(stream, buffer, response, use_awaitable);
@@ -160,10 +165,17 @@ Client::~Client() = default;
 
 Result<Client::Answer> Client::post(const std::string& path, const std::string& body,
                                     const std::string& authorization, Duration patience) {
-  Request request{beast::http::verb::post, path, 11, body};
-  if (!authorization.empty()) request.set(beast::http::field::authorization, authorization);
+  return post_with(authorization.empty() ? Fields{} : Fields{{"Authorization", authorization}}, path, body,
+                   patience);
+}
+
+Result<Client::Answer> Client::post_with(const Fields& fields, const std::string& path,
+                                         const std::string& body, Duration patience,
+                                         const std::stop_token& stop) {
+  Question request{beast::http::verb::post, path, 11, body};
+  for (const auto& [name, value] : fields) request.set(name, value);
   try {
-    Response response = connection_->exchange(std::move(request), patience);
+    Reply response = connection_->exchange(std::move(request), patience, stop);
     return Answer{static_cast<int>(response.result_int()), std::move(response.body())};
   } catch (const boost::system::system_error& error) {
     return fail("{}", error.code().message());

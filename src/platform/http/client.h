@@ -2,11 +2,13 @@
 
 #include <functional>
 #include <memory>
+#include <stop_token>
 #include <string>
 #include <vector>
 
 #include "base/result.h"
 #include "base/units.h"
+#include "platform/http/message.h"
 
 namespace mixcast::http {
 
@@ -36,6 +38,9 @@ class Client {
   // After a failure the request may or may not have been carried out.
   Result<Answer> post(const std::string& path, const std::string& body, const std::string& authorization,
                       Duration patience);
+  // A stop makes it fail at once.
+  Result<Answer> post_with(const Fields& fields, const std::string& path, const std::string& body,
+                           Duration patience, const std::stop_token& stop = {});
 
  private:
   class Connection;

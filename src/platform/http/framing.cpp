@@ -1,5 +1,6 @@
 #include "platform/http/framing.h"
 
+#include <boost/beast/http/buffer_body.hpp>
 #include <boost/beast/http/empty_body.hpp>
 #include <boost/beast/http/parser.hpp>
 #include <boost/beast/http/write.hpp>
@@ -11,9 +12,10 @@ namespace beast = boost::beast;
 
 std::optional<RequestHead> parse_head(std::string_view text) {
   beast::http::request_parser<beast::http::empty_body> parser;
+  parser.body_limit(UINT64_MAX);
   beast::error_code error;
   parser.put(boost::asio::buffer(text), error);
-  if (error || !parser.is_done()) return std::nullopt;
+  if (error || !parser.is_header_done()) return std::nullopt;
 
   const auto& request = parser.get();
   const std::string target = request.target();
@@ -24,11 +26,41 @@ std::optional<RequestHead> parse_head(std::string_view text) {
                                .host = request["Host"],
                                .origin = request["Origin"],
                                .fetch_site = request["Sec-Fetch-Site"],
-                               .fetch_dest = request["Sec-Fetch-Dest"]},
-                   .keep_alive = request.keep_alive()};
+                               .fetch_dest = request["Sec-Fetch-Dest"],
+                               .authorization = request["Authorization"]},
+                   .keep_alive = request.keep_alive(),
+                   .has_body = !parser.is_done(),
+                   .expects_continue = beast::iequals(request["Expect"], "100-continue")};
   for (const auto& field : request) head.fields.emplace(field.name_string(), field.value());
   return head;
 }
+
+struct BodyReader::Parser : beast::http::request_parser<beast::http::buffer_body> {};
+
+BodyReader::BodyReader(std::string_view head, std::size_t max_bytes)
+    : parser_(std::make_unique<Parser>()), max_bytes_(max_bytes) {
+  parser_->body_limit(UINT64_MAX);
+  beast::error_code ignored;
+  parser_->put(boost::asio::buffer(head), ignored);
+  parser_->eager(true);
+}
+
+BodyReader::~BodyReader() = default;
+
+bool BodyReader::take(std::string& unread, Request& request) {
+  if (unread.empty()) return true;
+  std::string piece(unread.size(), '\0');
+  parser_->get().body().data = piece.data();
+  parser_->get().body().size = piece.size();
+  beast::error_code error;
+  unread.erase(0, parser_->put(boost::asio::buffer(unread), error));
+  request.body.append(piece, 0, piece.size() - parser_->get().body().size);
+  request.body_is_too_large = request.body_is_too_large || request.body.size() > max_bytes_;
+  if (request.body_is_too_large) request.body.clear();
+  return !error || (error == beast::http::error::need_more && unread.size() < kMaxHeadBytes);
+}
+
+bool BodyReader::is_done() const { return parser_->is_done(); }
 
 std::string format_head(const Response& response, std::span<const Header> headers, bool keep_alive) {
   beast::http::response<beast::http::empty_body> head{beast::http::int_to_status(response.status), 11};
@@ -37,6 +69,7 @@ std::string format_head(const Response& response, std::span<const Header> header
   if (response.gzipped) head.set("Content-Encoding", "gzip");
   for (const auto& [name, value] : headers) head.set(name, value);
   if (!response.cache.empty()) head.set("Cache-Control", response.cache);
+  for (const auto& [name, value] : response.fields) head.set(name, value);
   head.keep_alive(keep_alive);
   if (!response.stream) head.content_length(body_of(response).size());
   return (std::ostringstream{} << head.base()).str();

@@ -15,10 +15,33 @@ struct RequestHead {
   Request request;  // Without `from`.
   std::multimap<std::string, std::string> fields;
   bool keep_alive = false;
+  bool has_body = false;
+  bool expects_continue = false;
 };
 
-// `text` ends with the empty line. Nothing if it is malformed, or announces a body.
+// `text` ends with the empty line. Nothing if it is malformed.
 [[nodiscard]] std::optional<RequestHead> parse_head(std::string_view text);
+
+// Reads a request's body, by its length or in chunks. It reads to the end also beyond the limit, since a
+// client that is still sending would miss the refusal.
+class BodyReader {
+ public:
+  // `head` is the text that parse_head() took.
+  BodyReader(std::string_view head, std::size_t max_bytes);
+  BodyReader(const BodyReader&) = delete;
+  ~BodyReader();
+
+  // Moves what belongs to the body from `unread` into `request`. False if it is malformed.
+  [[nodiscard]] bool take(std::string& unread, Request& request);
+  [[nodiscard]] bool is_done() const;
+
+ private:
+  struct Parser;
+
+  std::unique_ptr<Parser> parser_;
+  std::size_t max_bytes_;
+};
+
 [[nodiscard]] std::string format_head(const Response& response, std::span<const Header> headers,
                                       bool keep_alive);
 [[nodiscard]] std::string_view body_of(const Response& response);

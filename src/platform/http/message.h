@@ -4,11 +4,14 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/units.h"
 
 namespace mixcast::http {
+
+using Fields = std::vector<std::pair<std::string, std::string>>;
 
 struct Request {
   Address from;
@@ -20,6 +23,10 @@ struct Request {
   std::string origin;
   std::string fetch_site;
   std::string fetch_dest;
+  std::string authorization;
+  // See ServerOptions::max_body_bytes. A body that is too large is left out.
+  std::string body;
+  bool body_is_too_large = false;
 };
 
 // The body of a response that goes on. A client that falls behind is dropped, never waited for.
@@ -49,8 +56,11 @@ struct Response {
   bool gzipped = false;
   std::string location;  // Of a redirection.
   std::string cache;     // Replaces the server's Cache-Control.
+  Fields fields;         // More headers.
   // A better answer may come. For so long the request is held, and handled anew at each Server::ask_again().
   Duration hold{};
+  // For a request that must be handled only once: while it is held, this is polled for the better answer.
+  std::function<std::optional<Response>()> await;
   // If set, it is given the body to write. That expires when the client is gone.
   std::function<void(std::weak_ptr<Stream>)> stream;
 };

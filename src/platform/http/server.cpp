@@ -53,7 +53,11 @@ class Server::Threads {
   // Throws if it cannot listen.
   Threads(const Address& address, Handler handler, const ServerOptions& options,
           Connection::MakeTransport transport)
-      : service_{address, options.is_public, options.certificate.has_value(), std::move(transport),
+      : service_{address,
+                 options.is_public,
+                 options.certificate.has_value(),
+                 options.max_body_bytes,
+                 std::move(transport),
                  std::move(handler)},
         workers_(make_workers(service_, options)),
         acceptor_(first(), to_endpoint(address)) {

@@ -33,6 +33,8 @@ struct ServerOptions {
   // In all. By default 64, or for a public server half of the usual limit on open files: strangers must not
   // take those that an archive needs.
   int max_connections = is_public ? 512 : 64;
+  // Unless it is zero, requests may have a body and any method. Otherwise only GET, HEAD and POST are served.
+  std::size_t max_body_bytes = 0;
 };
 
 struct Load {

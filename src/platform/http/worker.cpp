@@ -18,9 +18,11 @@ constexpr double kMostBusy = 0.9;
 constexpr double kFewestHandshakesPerSecond = 25;
 constexpr std::size_t kTlsHandshakeBytes = 5000;  // With a chain of certificates.
 constexpr Duration kRequestLimit = 5s;
+constexpr Duration kBodyLimit = 20s;
 constexpr Duration kResponseLimit = 20s;
 constexpr Duration kChunkLimit = 2s;
 constexpr Duration kSweepPeriod = 100ms;
+constexpr Duration kAwaitPeriod = 2ms;
 
 constexpr Header kPrivateHeaders[] = {
     {"Cache-Control", "no-store"},
@@ -43,21 +45,42 @@ constexpr Header kPublicHeaders[] = {
     {"X-Content-Type-Options", "nosniff"},
 };
 
+Task read_more(Connection& connection, std::string& unread) {
+  std::array<char, 2048> piece{};
+  const std::size_t size = co_await connection.read_some(asio::buffer(piece));
+  unread.append(piece.data(), size);
+}
+
+asio::awaitable<bool> read_body(Connection& connection, std::string& unread, BodyReader& body,
+                                RequestHead& head) {
+  constexpr std::string_view kContinue = "HTTP/1.1 100 Continue\r\n\r\n";
+  connection.set_deadline(steady_now() + kBodyLimit);
+  if (head.expects_continue) co_await connection.write(asio::buffer(kContinue));
+  while (body.take(unread, head.request) && !body.is_done()) co_await read_more(connection, unread);
+  co_return body.is_done();
+}
+
 // `unread` keeps what has come beyond it.
-asio::awaitable<std::optional<RequestHead>> read_head(Connection& connection, std::string& unread) {
+asio::awaitable<std::optional<RequestHead>> read_request(Connection& connection, std::string& unread,
+                                                         std::size_t max_body_bytes) {
   constexpr std::string_view kEnd = "\r\n\r\n";
   connection.set_deadline(steady_now() + kRequestLimit);
   while (unread.find(kEnd) == std::string::npos) {
     if (unread.size() >= kMaxHeadBytes) co_return std::nullopt;
-    std::array<char, 2048> piece{};
-    const std::size_t size = co_await connection.read_some(asio::buffer(piece));
-    unread.append(piece.data(), size);
+    co_await read_more(connection, unread);
   }
-  connection.set_deadline(kNever);
   const std::size_t size = unread.find(kEnd) + kEnd.size();
   auto head = parse_head({unread.data(), size});
+  if (!head || (head->has_body && max_body_bytes == 0)) co_return std::nullopt;
+  std::optional<BodyReader> body;
+  if (head->has_body) body.emplace(std::string_view{unread.data(), size}, max_body_bytes);
   unread.erase(0, size);
-  if (head) head->request.from = connection.caller();
+  if (body) {
+    const bool is_whole = co_await read_body(connection, unread, *body, *head);
+    if (!is_whole) co_return std::nullopt;
+  }
+  connection.set_deadline(kNever);
+  head->request.from = connection.caller();
   co_return head;
 }
 
@@ -138,7 +161,7 @@ Task Worker::converse(std::shared_ptr<Connection> connection) {
   }
   const auto headers = service_.is_public ? std::span<const Header>{kPublicHeaders} : kPrivateHeaders;
   std::string unread;
-  while (const auto head = co_await read_head(*connection, unread)) {
+  while (const auto head = co_await read_request(*connection, unread, service_.max_body_bytes)) {
     const Response response = co_await respond_in_time(*connection, head->request);
     places_.touch(connection.get());
     if (response.stream) connection->make_lasting();
@@ -157,18 +180,24 @@ asio::awaitable<Response> Worker::respond_in_time(Connection& connection, const 
   const Instant limit = steady_now() + response.hold;
   while (response.hold > 0ms && connection.is_open() && steady_now() < limit) {
     held_.insert(&connection);
-    co_await connection.sleep_until(limit);
+    co_await connection.sleep_until(response.await ? steady_now() + kAwaitPeriod : limit);
     held_.erase(&connection);
-    response = respond(request);
+    response = response.await ? poll(response) : respond(request);
   }
   co_return response;
+}
+
+Response Worker::poll(const Response& awaited) {
+  const std::scoped_lock lock{service_.turn};
+  return awaited.await().value_or(awaited);
 }
 
 Response Worker::respond(Request request) {
   if (!service_.is_public && comes_from_another_site(request, service_.address))
     return {.status = 403, .body = "not for other sites\n"};
   if (request.method == "HEAD") request.method = "GET";
-  if (request.method != "GET" && request.method != "POST") return {.status = 405};
+  if (service_.max_body_bytes == 0 && request.method != "GET" && request.method != "POST")
+    return {.status = 405};
   const std::scoped_lock lock{service_.turn};
   return service_.handler(request);
 }

@@ -15,6 +15,7 @@ struct Service {
   Address address;
   bool is_public = false;
   bool is_secure = false;
+  std::size_t max_body_bytes = 0;
   Connection::MakeTransport make_transport;
   Handler handler;
   std::mutex turn;  // Held while any code of the server's owner runs.
@@ -41,6 +42,7 @@ class Worker {
   void measure_cpu();
   Task converse(std::shared_ptr<Connection> connection);
   asio::awaitable<Response> respond_in_time(Connection& connection, const Request& request);
+  Response poll(const Response& awaited);
   Response respond(Request request);
   Task write(Connection& connection, std::string head, std::string_view body);
   Task serve_stream(std::shared_ptr<Connection> connection, const Response& response, std::string head);
