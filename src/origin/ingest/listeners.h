@@ -12,14 +12,12 @@ namespace mixcast::ingest {
 // Serves encoders from a port that is already open. It never returns.
 using Listener = std::function<void()>;
 
-Result<Listener> listen_rtmp(const Address& address, std::string stream_key, std::optional<TlsIdentity> tls,
-                             Stage& stage);
+Result<Listener> listen_rtmp(const Address& address, std::optional<TlsIdentity> tls, Stage& stage);
 // Callers that give `stream_id`, unless that is empty, are heard however many others call.
-Result<Listener> listen_srt(const Address& address, const std::string& passphrase, std::string stream_id,
-                            Stage& stage);
+Result<Listener> listen_srt(const Address& address, std::string stream_id, Stage& stage);
 struct SrtCall {
   Address encoder;
-  std::string passphrase;
+  std::string passphrase;  // Empty is the stream key.
   std::string stream_id;
   int latency_ms = 0;
 };

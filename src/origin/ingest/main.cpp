@@ -6,6 +6,7 @@
 
 #include "origin/ingest/ffmpeg.h"
 #include "origin/ingest/listeners.h"
+#include "origin/ingest/orders.h"
 #include "platform/os/backlog.h"
 
 namespace mixcast::ingest {
@@ -16,33 +17,33 @@ constexpr std::string_view kUsage =
     "PATH | "
     "{rtmp|rtmps|srt|srt-caller|udp} IP:PORT ...}";
 
-std::string setting(const char* name, const std::string& otherwise = "") {
+std::string setting(const char* name) {
   const char* value = std::getenv(name);
-  return value != nullptr ? value : otherwise;
+  return value != nullptr ? value : "";
 }
 
 Result<Listener> listen(const std::string& protocol, const Address& address, Stage& stage) {
   if (protocol == "udp") return listen_udp(address, stage);
-  const std::string key = setting("MIXCAST_STREAM_KEY");
-  if (key.empty()) return fail("MIXCAST_STREAM_KEY is not set");
-  if (protocol == "rtmp") return listen_rtmp(address, key, std::nullopt, stage);
+  if (stage.key().empty()) return fail("MIXCAST_STREAM_KEY is not set");
+  if (protocol == "rtmp") return listen_rtmp(address, std::nullopt, stage);
   if (protocol == "rtmps")
-    return listen_rtmp(address, key, TlsIdentity{setting("MIXCAST_TLS_CHAIN"), setting("MIXCAST_TLS_KEY")},
-                       stage);
-  if (protocol == "srt") return listen_srt(address, key, setting("MIXCAST_STREAM_ID"), stage);
+    return listen_rtmp(address, TlsIdentity{setting("MIXCAST_TLS_CHAIN"), setting("MIXCAST_TLS_KEY")}, stage);
+  if (protocol == "srt") return listen_srt(address, setting("MIXCAST_STREAM_ID"), stage);
   if (protocol != "srt-caller") return fail("{}", kUsage);
-  return call_srt({address, setting("MIXCAST_CALL_PASSPHRASE", key), setting("MIXCAST_CALL_STREAMID"),
+  return call_srt({address, setting("MIXCAST_CALL_PASSPHRASE"), setting("MIXCAST_CALL_STREAMID"),
                    std::atoi(setting("MIXCAST_CALL_LATENCY").c_str())},
                   stage);
 }
 
 Result<> serve_encoders(std::span<const std::string> words, Stage& stage) {
+  stage.set_key(setting("MIXCAST_STREAM_KEY"));
   std::vector<Listener> listeners;
   for (; !words.empty(); words = words.subspan(2)) {
     auto listener = Address::parse(words[1]).and_then([&](auto at) { return listen(words[0], at, stage); });
     if (!listener) return tl::unexpected{listener.error()};
     listeners.push_back(*listener);
   }
+  listeners.emplace_back([&stage] { follow_orders(STDIN_FILENO, stage); });
   tell("ready: waiting for an encoder");
   const std::vector<std::jthread> threads{listeners.begin(), listeners.end()};
   return {};

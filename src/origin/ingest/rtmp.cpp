@@ -1,5 +1,3 @@
-#include <sodium.h>
-
 #include <map>
 #include <thread>
 
@@ -45,10 +43,6 @@ class Strangers {
   std::map<int, Instant> deadlines_;
 };
 
-bool same_secret(const std::string& given, const std::string& wanted) {
-  return given.size() == wanted.size() && sodium_memcmp(given.data(), wanted.data(), wanted.size()) == 0;
-}
-
 // Fails with what the encoder should be told.
 Result<> publish(RtmpSession& session, const std::string& who, Stage::Turn& turn, const InputPlan& plan) {
   FlvRemuxer remuxer{plan.languages};
@@ -83,20 +77,17 @@ Result<> publish(RtmpSession& session, const std::string& who, Stage::Turn& turn
   return outcome;
 }
 
-struct Door {
-  std::string stream_key;
-  std::optional<TlsIdentity> tls;
-};
+using Tls = std::optional<TlsIdentity>;
 
-void serve(Fd caller, const std::string& who, const Door& door, Stage& stage, Strangers& strangers) {
+void serve(Fd caller, const std::string& who, const Tls& tls, Stage& stage, Strangers& strangers) {
   const int socket = caller.get();
   RtmpSession session{std::move(caller)};
-  const Result<> ready = door.tls ? session.use_tls(*door.tls) : Result<>{};
+  const Result<> ready = tls ? session.use_tls(*tls) : Result<>{};
   if (!ready) tell_refusal(who, ready.error());
   const auto key = ready ? session.await_publish() : std::nullopt;
   strangers.remove(socket);
   if (!key) return;
-  if (!same_secret(*key, door.stream_key)) {
+  if (!stage.is_key(*key)) {
     tell_refusal(who, "wrong stream key");
     return session.refuse("Wrong stream key.");
   }
@@ -109,7 +100,7 @@ void serve(Fd caller, const std::string& who, const Door& door, Stage& stage, St
   if (!outcome) session.refuse(fmt::format("The stream is refused: {}.", outcome.error()));
 }
 
-[[noreturn]] void accept_encoders(const Fd& listening, const Door& door, Stage& stage) {
+[[noreturn]] void accept_encoders(const Fd& listening, const Tls& tls, Stage& stage) {
   limit_silence(listening, 1s);
   FairRate calls{kCallsPerSecond};
   for (Strangers strangers;; strangers.hang_up_on_the_late()) {
@@ -119,20 +110,17 @@ void serve(Fd caller, const std::string& who, const Door& door, Stage& stage, St
     if (caller.get() < 0 || !calls.take(host_now(), {to_address(from).ip})) continue;
     limit_silence(caller, kDropAfterSilence);
     strangers.add(to_address(from), caller.get());
-    std::thread{
-        serve, std::move(caller), (door.tls ? "RTMPS from " : "RTMP from ") + to_address(from).to_string(),
-        door,  std::ref(stage),   std::ref(strangers)}
+    std::thread{serve, std::move(caller), (tls ? "RTMPS from " : "RTMP from ") + to_address(from).to_string(),
+                tls,   std::ref(stage),   std::ref(strangers)}
         .detach();
   }
 }
 
 }  // namespace
 
-Result<Listener> listen_rtmp(const Address& address, std::string stream_key, std::optional<TlsIdentity> tls,
-                             Stage& stage) {
-  const Door door{std::move(stream_key), std::move(tls)};
+Result<Listener> listen_rtmp(const Address& address, std::optional<TlsIdentity> tls, Stage& stage) {
   return open_port(SOCK_STREAM, address).map([&](const std::shared_ptr<Fd>& port) -> Listener {
-    return [port, door, &stage] { accept_encoders(*port, door, stage); };
+    return [port, tls = std::move(tls), &stage] { accept_encoders(*port, tls, stage); };
   });
 }
 

@@ -49,13 +49,17 @@ struct Door {
 
 std::string describe(const sockaddr* caller) { return "SRT from " + to_address(caller).to_string(); }
 
+bool set_passphrase(SRTSOCKET socket, const std::string& text) {
+  return srt_setsockflag(socket, SRTO_PASSPHRASE, text.data(), static_cast<int>(text.size())) == 0;
+}
+
 // Refusing within the handshake lets the encoder tell its user why. libsrt calls this once the caller has
 // returned its cookie, and before it derives a key from the passphrase.
 int screen_caller(void* context, SRTSOCKET socket, int, const sockaddr* caller, const char* stream_id) {
   Door& door = *static_cast<Door*>(context);
   const bool heard = door.hears(to_address(caller), stream_id);
   if (!heard) door.filter.mute(to_address(caller), stream_id == door.stream_id);
-  if (heard && !door.stage.turns_away(describe(caller))) {
+  if (heard && !door.stage.turns_away(describe(caller)) && set_passphrase(socket, door.stage.key())) {
     // With timed delivery off, libsrt only keeps these two for us.
     const auto latency_ms = static_cast<int>(wishes_of_caller().latency / 1ms);
     const int drop_delay = wishes_of_caller().dropping ? 0 : -1;
@@ -260,9 +264,7 @@ bool configure(SRTSOCKET port, const std::string& passphrase) {
   // for the latency either: libsrt 1.5.1 would hang for good at a hole that outlasts it.
   // SRTO_NAKREPORT must stay on, or a sender repeats all that is unconfirmed, and swamps its own line.
   const bool off = false;
-  return srt_setsockflag(port, SRTO_PASSPHRASE, passphrase.data(), static_cast<int>(passphrase.size())) ==
-             0 &&
-         srt_setsockflag(port, SRTO_TLPKTDROP, &off, sizeof off) == 0 &&
+  return set_passphrase(port, passphrase) && srt_setsockflag(port, SRTO_TLPKTDROP, &off, sizeof off) == 0 &&
          srt_setsockflag(port, SRTO_TSBPDMODE, &off, sizeof off) == 0 &&
          srt_setsockflag(port, SRTO_FC, &kPacketsInFlight, sizeof kPacketsInFlight) == 0;
 }
@@ -272,7 +274,7 @@ std::string call_once(const SrtCall& call, Stage& stage) {
   const SRTSOCKET socket = srt_create_socket();
   const SocketAddress to = to_socket_address(call.encoder, call.encoder.is_v4());
   const bool connected =
-      configure(socket, call.passphrase) &&
+      configure(socket, call.passphrase.empty() ? stage.key() : call.passphrase) &&
       srt_setsockflag(socket, SRTO_STREAMID, call.stream_id.data(),
                       static_cast<int>(call.stream_id.size())) == 0 &&
       srt_setsockflag(socket, SRTO_RCVLATENCY, &call.latency_ms, sizeof call.latency_ms) == 0 &&
@@ -292,10 +294,10 @@ std::string call_once(const SrtCall& call, Stage& stage) {
   }
 }
 
-Result<SRTSOCKET> listen_on(const Fd& udp, const std::string& passphrase, Door& door) {
+Result<SRTSOCKET> listen_on(const Fd& udp, Door& door) {
   const SRTSOCKET port = srt_create_socket();
   const bool listening =
-      configure(port, passphrase) && srt_listen_callback(port, screen_caller, &door) == 0 &&
+      configure(port, door.stage.key()) && srt_listen_callback(port, screen_caller, &door) == 0 &&
       srt_bind_acquire(port, fcntl(udp.get(), F_DUPFD_CLOEXEC, 0)) == 0 && srt_listen(port, 4) == 0;
   if (!listening) return fail("{}", srt_getlasterror_str());
   return port;
@@ -309,8 +311,7 @@ Listener call_srt(SrtCall call, Stage& stage) {
   return [call = std::move(call), &stage] { call_forever(call, stage); };
 }
 
-Result<Listener> listen_srt(const Address& address, const std::string& passphrase, std::string stream_id,
-                            Stage& stage) {
+Result<Listener> listen_srt(const Address& address, std::string stream_id, Stage& stage) {
   srt_startup();
   srt_setloghandler(nullptr, tell_of_wrong_passphrase);
   auto sockets = open_port_at_each_address(address);
@@ -318,7 +319,7 @@ Result<Listener> listen_srt(const Address& address, const std::string& passphras
   const auto door = std::make_shared<Door>(stage, std::move(*sockets), std::move(stream_id));
   std::vector<SRTSOCKET> ports;
   for (const Fd& udp : door->filter.sockets()) {
-    const auto port = listen_on(udp, passphrase, *door);
+    const auto port = listen_on(udp, *door);
     if (!port) return fail("cannot listen for SRT on {}: {}", address.to_string(), port.error());
     ports.push_back(*port);
   }

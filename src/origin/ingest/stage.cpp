@@ -1,5 +1,7 @@
 #include "origin/ingest/stage.h"
 
+#include <sodium.h>
+
 #include "origin/ingest/transcoder.h"
 #include "platform/os/backlog.h"
 #include "platform/os/pipe.h"
@@ -20,6 +22,7 @@ void tell_refusal(std::string_view who, std::string_view why) {
 
 Stage::Turn::Turn(Stage& stage, std::string who, std::function<void()> hang_up)
     : stage_(stage),
+      id_(fmt::format("{:016x}", Reader{fresh_seed()}.u64())),
       who_(std::move(who)),
       hang_up_(std::move(hang_up)),
       heard_(host_now()),
@@ -116,7 +119,7 @@ std::unique_ptr<Stage::Turn> Stage::claim(const std::string& who, std::function<
   // If it is we who were paused, the publisher's thread is about to find what has come meanwhile.
   if (turn_ != nullptr && turn_->silent()) freed_.wait_for(lock, kTimeToWake);
   if (turn_ != nullptr && turn_->silent()) {
-    turn_->hang_up_();
+    if (turn_->hang_up_) turn_->hang_up_();
     freed_.wait_for(lock, 2s, [&] { return turn_ == nullptr; });
   }
   if (turn_ != nullptr) {
@@ -133,6 +136,36 @@ bool Stage::turns_away(const std::string& who) {
   const bool taken = turn_ != nullptr && turn_->silence() < kFalteringAfterSilence;
   if (taken) tell_refusal(who, kTaken);
   return taken;
+}
+
+std::optional<Stage::Publisher> Stage::publisher() {
+  const std::lock_guard lock{mutex_};
+  if (turn_ == nullptr) return std::nullopt;
+  return Publisher{turn_->id_, turn_->who_, turn_->hang_up_ != nullptr};
+}
+
+void Stage::drop(const std::string& id) {
+  std::unique_lock lock{mutex_};
+  const auto has_left = [&] { return turn_ == nullptr || turn_->id_ != id; };
+  if (has_left() || !turn_->hang_up_) return;
+  tell(fmt::format("the organizer has dropped {}", turn_->who_));
+  turn_->hang_up_();
+  freed_.wait_for(lock, 1s, has_left);
+}
+
+void Stage::set_key(std::string key) {
+  const std::lock_guard lock{mutex_};
+  key_ = std::move(key);
+}
+
+std::string Stage::key() {
+  const std::lock_guard lock{mutex_};
+  return key_;
+}
+
+bool Stage::is_key(const std::string& shown) {
+  const std::string ours = key();
+  return shown.size() == ours.size() && sodium_memcmp(shown.data(), ours.data(), ours.size()) == 0;
 }
 
 }  // namespace mixcast::ingest

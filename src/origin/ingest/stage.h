@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <utility>
 
@@ -42,6 +43,12 @@ class Stage {
     KeyframeAligner aligner;
   };
 
+  struct Publisher {
+    std::string id;  // Of its turn. No other has it, in this process or a later one.
+    std::string who;
+    bool has_connection = false;
+  };
+
   // The right to write, for as long as it lives.
   class Turn {
    public:
@@ -72,6 +79,7 @@ class Stage {
     void announce(bool& part_waits, bool waits);
 
     Stage& stage_;
+    const std::string id_;
     std::string who_;
     std::function<void()> hang_up_;
     std::atomic<Instant> heard_;  // kNever during a write.
@@ -90,17 +98,26 @@ class Stage {
 
   [[nodiscard]] const InputPlan& plan() const { return plan_; }
   // Null, and a refusal is told, while another publisher is on. Another thread may call `hang_up`, which
-  // must make the turn end soon.
+  // must make the turn end soon. It is null for a publisher without a connection.
   [[nodiscard]] std::unique_ptr<Turn> claim(const std::string& who, std::function<void()> hang_up);
   // Before claim(), for a caller that will not try again: waits until a faltering publisher speaks, has left
   // or must yield.
   void wait_while_faltering();
   // Whether another publisher is on and well. Tells a refusal if so.
   [[nodiscard]] bool turns_away(const std::string& who);
+  [[nodiscard]] std::optional<Publisher> publisher();
+  // Hangs up on that publisher, if it is still on, and gives it a moment to leave.
+  void drop(const std::string& id);
+
+  // The stream key is asked of each new connection, so a change does not touch the publisher.
+  void set_key(std::string key);
+  [[nodiscard]] std::string key();
+  [[nodiscard]] bool is_key(const std::string& shown);
 
  private:
   const InputPlan plan_;
   std::mutex mutex_;
+  std::string key_;
   std::condition_variable freed_;
   Turn* turn_ = nullptr;
 };

@@ -30,7 +30,7 @@ class UdpPublisher {
   void receive(const Address& from, ByteView datagram) {
     if (!turn_ || from != sender_) {
       if (host_now() < next_claim_) return;
-      auto turn = stage_.claim("UDP from " + from.to_string(), [] {});  // It drops itself.
+      auto turn = stage_.claim("UDP from " + from.to_string(), nullptr);  // It drops itself.
       if (!turn) {
         next_claim_ = host_now() + 1s;  // One refusal a second, not one a datagram.
         return;
