@@ -135,7 +135,11 @@ Result<> check(BroadcastFlags& flags) {
       .and_then([&] { return check_plan(flags); })
       .and_then([&] { return check_link_size(options); })
       .and_then([&] { return check_web(options.page.web); })
-      .and_then([&] { return is_pipe(options.page.poster) ? Result<>{} : check_poster(options.page.poster); })
+      .and_then([&] {
+        return is_pipe(options.page.poster)
+                   ? Result<>{}
+                   : read_poster(options.page.poster).map([](const SharedPoster&) {});
+      })
       .and_then([&] { return look_up_names(options); })
       .and_then([&] { return check_standby(options.origin.standby); })
       .and_then([&] { return check_key(options.origin); })

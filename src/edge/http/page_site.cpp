@@ -15,6 +15,14 @@ void PageSite::set_event(const std::optional<EventState>& event) {
   if (event && event->secrets) doors_.exchange(host_now());
 }
 
+void PageSite::describe(const PageDetails& details) {
+  poster_ = details.poster;
+  // A new poster must not come from a browser's cache.
+  description_.update({{"title", details.title},
+                       {"starts_at", details.starts_at},
+                       {"poster", poster_ ? "poster?" + poster_->sha256.substr(0, 16) : ""}});
+}
+
 void PageSite::set_route(const StreamSite::Route& route) {
   description_["edges"] = route.edges;
   stream_.set_route(route);
@@ -32,6 +40,8 @@ http::Response PageSite::respond(const http::Request& request) {
             .body = description_.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace),
             .cache = "public, max-age=1"};
   }
+  if (poster_ && request.path == folder_ + "poster")
+    return {.type = poster_->type, .shared_body = http::SharedBody{poster_->bytes, poster_}};
   // Only the watch page's files are built in compressed, and every browser that can run it takes gzip.
   return http::serve_compressed(request.path.size() <= 1 ? "index.html" : request.path.substr(1));
 }

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "edge/http/door_socket.h"
+#include "edge/http/page_details.h"
 #include "edge/http/stream_site.h"
 
 namespace mixcast {
@@ -15,6 +16,7 @@ class PageSite {
   PageSite(const PageSite&) = delete;
 
   void set_event(const std::optional<EventState>& event);
+  void describe(const PageDetails& details);
   void set_route(const StreamSite::Route& route);
   // Call it every StreamSite::kTick.
   void tick(Instant now);
@@ -31,6 +33,7 @@ class PageSite {
  private:
   std::string folder_;
   nlohmann::json description_ = nlohmann::json::object();
+  SharedPoster poster_;
   StreamSite stream_;
   DoorSocket doors_;
 };

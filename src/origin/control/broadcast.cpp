@@ -259,7 +259,10 @@ Result<bool> set_up_and_run(BroadcastOptions options, const Report& report) {
   add_partners_trackers(options, *identity);
 
   options.page.on_air_at = last_on_air(options.origin.data);
-  auto page = WatchPage::open(options.page, options.origin.listen, identity->link);
+  const auto poster = read_poster(options.page.poster);
+  if (!poster) return fail("{}", poster.error());
+  auto page = WatchPage::open(options.page, options.origin.listen, identity->link,
+                              {options.page.title, options.page.starts_at, *poster});
   if (!page) return fail("the watch page: {}", page.error());
   if (page->link().starts_with("http:")) warn(kPlainPageWarning);
   std::vector<Handout> handouts = handouts_for(*identity, page->link(), options);

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <ctime>
+#include <atomic>
 #include <mutex>
 #include <nlohmann/json.hpp>
 
@@ -12,8 +12,6 @@
 namespace mixcast {
 namespace {
 
-// Everyone who comes early fetches it, over the origin's uplink.
-constexpr std::size_t kMaxPosterBytes = 300'000;
 // Of the uplink, for HTTP streams. The rest is the mesh's.
 constexpr double kStreamShare = 1.0 / 3;
 constexpr std::size_t kMaxWaitingVisits = 4096;
@@ -60,37 +58,27 @@ Result<DoorSocket> open_doors(const ChannelId& channel, std::vector<Address> tra
   return DoorSocket::open(channel, trackers);
 }
 
-Result<http::Response> read_poster(const Path& path) {
-  if (path.empty()) return http::not_found();
-  const auto bytes = read_file(path, kMaxPosterBytes);
-  if (!bytes) return fail("--poster, of at most {} kB: {}", kMaxPosterBytes / 1000, bytes.error());
-  std::string body{bytes->begin(), bytes->end()};
-  const char* type = body.starts_with("\xff\xd8")  ? "image/jpeg"
-                     : body.starts_with("\x89PNG") ? "image/png"
-                     : body.find("WEBP") == 8      ? "image/webp"
-                                                   : nullptr;
-  if (type == nullptr) return fail("--poster: give a JPEG, PNG or WebP");
-  const auto shared = std::make_shared<const std::string>(std::move(body));
-  return http::Response{.type = type, .shared_body = http::SharedBody{*shared, shared}};
-}
-
 }  // namespace
 
-Result<> check_poster(const Path& poster) {
-  return read_poster(poster).map([](const http::Response&) {});
+Result<SharedPoster> read_poster(const Path& path) {
+  if (path.empty()) return nullptr;
+  const auto bytes = read_file(path, Poster::kMaxBytes);
+  if (!bytes) return fail("--poster, of at most {} kB: {}", Poster::kMaxBytes / 1000, bytes.error());
+  return make_poster({bytes->begin(), bytes->end()}).map_error([](const std::string& why) {
+    return "--poster: " + why;
+  });
 }
 
 struct WatchPage::Site {
   PageSite page;
-  const http::Response poster;
-  const std::string starts_at;
+  PageDetails details;
   Instant on_air_at;
+  std::atomic<bool> begun = false;
   std::mutex mutex;  // For the next two, which the origin's thread reads.
   StreamSite::Stats stats;
   std::vector<Address> visits;
 
   http::Response respond(const http::Request& request) {
-    if (request.path == page.folder() + "poster") return poster;
     if (request.path == page.folder() + "event.json") {
       const std::scoped_lock lock{mutex};
       if (visits.size() < kMaxWaitingVisits) visits.push_back(request.from);
@@ -98,11 +86,13 @@ struct WatchPage::Site {
     return page.respond(request);
   }
 
+  void describe() { page.describe({details.title, begun ? "" : details.starts_at, details.poster}); }
+
   void note(const News& news) {
     if (news.on_air) on_air_at = host_now();
-    const bool begun = host_now() - on_air_at < kLongestBreak;
+    begun = host_now() - on_air_at < kLongestBreak;
+    describe();
     page.description().update({{"viewers", news.viewers},
-                               {"starts_at", begun ? "" : starts_at},
                                {"interrupted", begun && !news.on_air},
                                {"open", (!news.ended && !news.closing) || news.next_is_on},
                                {"ended", news.ended && !news.next_is_on}});
@@ -117,21 +107,14 @@ struct WatchPage::Site {
 };
 
 Result<WatchPage> WatchPage::open(const WatchPageOptions& options, const Address& mesh_port,
-                                  const EventLink& event) {
+                                  const EventLink& event, const PageDetails& details) {
   const auto trackers = event.resolve_trackers(1min);
   if (!trackers) return fail("{}", trackers.error());
   auto doors = open_doors(event.channel, *trackers, mesh_port);
   if (!doors) return fail("{}", doors.error());
-  auto poster = read_poster(options.poster);
-  if (!poster) return fail("{}", poster.error());
-  // The next event's poster must not come from a browser's cache.
-  const std::string poster_url = options.poster.empty() ? "" : fmt::format("poster?{}", std::time(nullptr));
-  const std::shared_ptr<Site> site{new Site{.page{event.channel, std::move(*doors)},
-                                            .poster = std::move(*poster),
-                                            .starts_at = options.starts_at,
-                                            .on_air_at = options.on_air_at}};
-  site->page.description().update(
-      {{"title", options.title}, {"fallbacks", options.fallbacks}, {"poster", poster_url}});
+  const std::shared_ptr<Site> site{
+      new Site{.page{event.channel, std::move(*doors)}, .details = details, .on_air_at = options.on_air_at}};
+  site->page.description()["fallbacks"] = options.fallbacks;
   site->note({});
   return http::Server::start(options.web.listen.value_or(mesh_port), std::bind_front(&Site::respond, site),
                              {.is_public = true, .certificate = options.web.certificate})
@@ -157,6 +140,15 @@ void WatchPage::share_uplink(Rate uplink, Rate used, bool is_assumed) {
     site->page.stream().set_bandwidth(std::min(spare, most), most);
   });
 }
+
+void WatchPage::describe(const PageDetails& details) {
+  server_.post([site = site_, details] {
+    site->details = details;
+    site->describe();
+  });
+}
+
+bool WatchPage::has_begun() const { return site_->begun; }
 
 void WatchPage::set_event(const std::optional<EventState>& event) {
   server_.post([site = site_, event] { site->page.set_event(event); });

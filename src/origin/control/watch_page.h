@@ -1,5 +1,6 @@
 #pragma once
 
+#include "edge/http/page_details.h"
 #include "edge/http/stream_site.h"
 #include "host/event_link.h"
 #include "platform/http/server.h"
@@ -18,7 +19,8 @@ struct WatchPageOptions {
   Instant on_air_at = kLongAgo;        // When the event was last on the air, before this process began.
 };
 
-Result<> check_poster(const Path& poster);
+// Null for an empty path.
+Result<SharedPoster> read_poster(const Path& path);
 
 // Serves the page that makes a browser a viewer. The page is the same for every event: the link names the
 // event after its "#". Anyone can edit a link, so the page takes what it says about the event from
@@ -36,11 +38,14 @@ class WatchPage {
 
   // `event`'s first tracker is this machine, by the name under which the audience reaches `mesh_port`.
   static Result<WatchPage> open(const WatchPageOptions& options, const Address& mesh_port,
-                                const EventLink& event);
+                                const EventLink& event, const PageDetails& details);
 
   // Who has asked for event.json since the last call.
   [[nodiscard]] std::vector<Address> take_visits();
   void update(const News& news);
+  void describe(const PageDetails& details);
+  // Whether the event has been on air lately, so that its start is no longer shown.
+  [[nodiscard]] bool has_begun() const;
   void set_event(const std::optional<EventState>& event);
   void add(const Body& body);
   // As of a moment ago.

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/result.h"
+
+namespace mixcast {
+
+// A picture that the watch page shows while there is no video.
+struct Poster {
+  // Everyone who comes early fetches it, over a server's uplink.
+  static constexpr std::size_t kMaxBytes = 300'000;
+
+  std::string bytes;
+  std::string type;
+  std::string sha256;  // In hex.
+};
+using SharedPoster = std::shared_ptr<const Poster>;
+
+Result<SharedPoster> make_poster(std::string bytes);
+
+// What the organizer has the watch page say. Each may be empty.
+struct PageDetails {
+  std::string title;
+  std::string starts_at;  // RFC 3339.
+  SharedPoster poster;
+
+  bool operator==(const PageDetails&) const = default;
+};
+
+}  // namespace mixcast
