@@ -13,7 +13,6 @@ Recorder::Recorder(const OriginOptions& options, const OriginConfig& config, Pub
                    Archive archive, KeyMark mark)
     : options_(options),
       channel_(config.event.key.channel),
-      last_term_(config.event.last_term),
       publisher_(publisher),
       lone_past_(config.event.elected ? std::nullopt : std::optional{lone_past(options.data, archive, mark)}),
       archive_(std::move(archive), std::move(mark)) {
@@ -28,6 +27,7 @@ void Recorder::store(Segment segment) {
 void Recorder::link_to_past(Segment& first) {
   if (linked_run_) lone_past_->stored = first.previous;
   hear_witnesses().or_else(warn);
+  if (linked_run_) lone_past_->told = lone_past_->last();  // It has not stopped, so it is its own witness.
   linked_run_ = announcer().first_segment();
   lone_past_->link(first);
   lone_past_->note_break(options_.data, first).or_else(warn);
@@ -48,10 +48,8 @@ Result<> Recorder::hear_witnesses() {
 Result<> Recorder::store_end(EventTime ended) {
   hear_witnesses().or_else(warn);
   write_end_time(ended);
-  if (linked_run_) return write_end(lone_past_->end_after(publisher_.last_numbered()), ended);
-  if (lone_past_ && lone_past_->on_disk() == 0) return {};
-  if (lone_past_)
-    return write_end(lone_past_->end_before(number_at(ended, last_term_), options_.data), ended);
+  if (linked_run_) lone_past_->stored = publisher_.last_numbered();
+  if (lone_past_) return lone_past_->on_disk() == 0 ? Result<>{} : write_end(lone_past_->last(), ended);
 
   standby::Member& member = publisher_.partnership()->member();
   const SegmentId last = member.state().stored.number;

@@ -30,7 +30,6 @@ class Recorder {
 
   const OriginOptions& options_;
   ChannelId channel_;
-  Term last_term_;
   Publisher& publisher_;
   std::optional<LonePast> lone_past_;
   std::optional<SegmentId> linked_run_;  // Its first segment is joined to that. After a rival, a new one.

@@ -300,7 +300,8 @@ Result<> run_origin(const OriginOptions& options, OriginConfig config) {
                config.event.key.channel};  // Again, now that no earlier origin can write it.
   mark.serve(options.data);
   const HighWater water = high_water(*archive, mark);
-  config.event.last_stored = options.standby.partners.empty() ? water.time_in_term() : water.time;
+  config.event.last_stored = water.time;
+  config.event.last_number = std::max(water.number, read_notes(options.data).value_or(Notes{}).highest());
   config.event.last_term = water.term;
   config.event.key_is_new = mark.key_is_new();
   config.event.wall_clock = wall_clock();

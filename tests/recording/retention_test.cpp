@@ -1,8 +1,6 @@
 // Retention goes by age, though a server that has missed a term numbers its show below an earlier one.
 
-#include "origin/archive/lone_past.h"
 #include "tests/recording/aging.h"
-#include "tests/support/known_issue.h"
 
 namespace mixcast::testing {
 namespace {
@@ -119,19 +117,14 @@ TEST_P(Aging, AndAnswersForAllOfItself) {
   }
 }
 
-// It was still up when its partner began the next show, in a later term.
+// It was still up when its partner began the next show, in a later term. Earlier versions then numbered
+// lower.
 TEST_P(Aging, ALoneShowNeitherFollowsNorEndsAtAHigherNumberThatItHasOnlyHeardOf) {
   store(0, 0, 1, 0);
   const SegmentId before = end();
-  ASSERT_TRUE(write_note(data, NoteKind::kReached, number_at(kShowBegins - kAgo + 1h, 2)));
-  const LonePast past{read_notes(data).value(), before};
-  Segment first{.id = number_at(kShowBegins - kAgo + 2h, 1) + 101};
-  past.link(first);
-  known = first.known;
-  ASSERT_EQ(first_in_chunk(store(100, 2, 1, before, Joint::kBeginsEvent)), first.id);
-  EXPECT_EQ(first.previous, before);
-  EXPECT_EQ(first.joint, Joint::kBeginsEvent);
-  EXPECT_EQ(past.end_after(last), last);
+  known.number = number_at(kShowBegins - kAgo + 1h, 2);
+  ASSERT_TRUE(write_note(data, NoteKind::kReached, known.number));
+  store(100, 2, 1, before, Joint::kBeginsEvent);
   end();
   EXPECT_THAT(open({.event = "2"}).holes(), IsEmpty());
   EXPECT_THAT(open({.event = "last"}).holes(), IsEmpty());
@@ -174,11 +167,6 @@ TEST_P(Aging, ButItIsInAGapOfAnOriginThatWentOnBesideIt) {
   end();
   ASSERT_TRUE(write_note(data, NoteKind::kOpen, number_at(kShowBegins - kAgo + 1s, 2), 3));
   EXPECT_FALSE(open({.event = "1"}).holes().empty());
-}
-
-TEST_P(Aging, NorDoesItUseTheMissedTermsNumbers) {
-  const EventTime takeover = kShowBegins;
-  known_issue([&] { EXPECT_NE(number_at(takeover + 27h + 46min + 40s, 2), number_at(takeover, 3)); });
 }
 
 TEST_P(Aging, AnExportFailsWhereTwoShowsHaveTheSameNumbers) {

@@ -1,7 +1,6 @@
 // A server leaves in the first show, which its partner takes over. It runs the second alone, in lower
 // numbers.
 
-#include "origin/archive/lone_past.h"
 #include "tests/recording/aging.h"
 
 namespace mixcast::testing {
@@ -246,21 +245,6 @@ TEST_P(Straying, AShowThatBeganAloneMissesThatHalf) {
   note_ordinals(data);  // Before that, nothing in format 3 names the lone run.
   fs::remove(lost);
   EXPECT_FALSE(open({.event = "last"}).holes().empty());
-}
-
-TEST_P(Straying, AnEndAfterARestartIsNotPutIntoAShowThatWasOnlyHeardOf) {
-  const SegmentId heard = number_at(kShowBegins - kAgo + 1h, 2);
-  const auto end_at = [&](int hour) {
-    return LonePast{read_notes(data).value(), last}.end_before(number_at(kShowBegins - kAgo + hour * 1h, 1),
-                                                               data);
-  };
-  store(0, 0, 1, 0);
-  ASSERT_TRUE(write_note(data, NoteKind::kReached, heard));
-  EXPECT_EQ(end_at(2), heard) << "a partner may have gone on with this one";
-  end();
-  EXPECT_EQ(end_at(2), last);
-  store(100, 2, 1, last, Joint::kBeginsEvent);
-  EXPECT_EQ(end_at(3), last);
 }
 
 INSTANTIATE_TEST_SUITE_P(Format, Straying, ::testing::Values(3, 4), ::testing::PrintToStringParamName());

@@ -420,7 +420,7 @@ Disk after_a_lone_start(Duration later) {
   const Segment last = disk.segments.rbegin()->second;
   Segment lone = last;
   lone.born = show.etcd.record.end_time + later;
-  lone.id = number_at(lone.born, term_of(last.id, last.born));
+  lone.id = number_limit(lone.born, last.run.term);
   lone.previous = last.id;
   lone.joint = Joint::kRestarts;
   disk.segments.emplace(lone.id, lone);

@@ -1,4 +1,4 @@
-// Numbers rise far slower than the clock, so after a day they would pass for an earlier term's.
+// Numbers rise far slower than the clock, and nothing may take them for a time or a term.
 
 #include "protocol/tracking/announcer/run_start.h"
 #include "tests/standby/show.h"
@@ -30,17 +30,35 @@ TEST(LongRun, APairThatWasStartedTheDayBeforeCanBeRestartedAndOpensNoTermThatNob
   }
 }
 
-TEST(LongRun, NumbersJumpInAShowOnlyAfter26HoursAndThatCostsNoFrame) {
+TEST(LongRun, NumbersDoNotJumpInAShowAfter26Hours) {
   LateShow show{26h - 10s};
   show.skip_to(26h - 10s);
   show.run_for(8s);
-  const auto& segments = show.machine(kB).disk.segments;
-  EXPECT_FALSE(is_new_term(segments.begin()->first, segments.rbegin()->first));
   EXPECT_LT(show.pause_in(10s), 500ms);
-  EXPECT_TRUE(is_new_term(segments.begin()->first, segments.rbegin()->first));
+  const auto& segments = show.machine(kB).disk.segments;
+  EXPECT_EQ(segments.rbegin()->first - segments.begin()->first + 1, std::ssize(segments));
   EXPECT_TRUE(show.holds_every_frame(kA));
   show.heal_and_check();
   EXPECT_EQ(show.checkers.terms().size(), 1);
+}
+
+TEST(LongRun, AnOriginStaysAboveALowerTermThatBeganADayLater) {
+  LateShow show{26h};
+  show.skip_to(26h);
+  show.run_for(5s);
+  show.cut(kB, {kA, kEtcd, kAudience});
+  show.cut(kA, {kAudience});
+  show.restore_etcd({});
+  show.restart(kA, {});
+  show.run_for(8s);
+  ASSERT_TRUE(show.acts(kA) && show.status(kA).term == 1);
+  const SegmentId blind = show.machine(kA).disk.segments.rbegin()->first;
+  ASSERT_GT(blind, show.machine(kB).disk.segments.rbegin()->first);
+  show.kill(kA);  // So that no tracker hears of its run.
+  show.paths = {};
+  show.run_for(3s);
+  show.heal_and_check();
+  EXPECT_TRUE(is_new_term(blind, show.machine(kB).disk.segments.rbegin()->first));
 }
 
 // A sound check while etcd is down, which is back after `wait`.
@@ -65,23 +83,12 @@ TEST(LongRun, InputThatHasWaitedOverThirteenHoursDeposesNobody) {
 
 constexpr EventTime kBegan{1'800'000'000s};
 
-TEST(LongRun, ALoneOriginWhoseKeyHasHadPartnersNeitherWaitsNorNumbersLower) {
-  for (const Duration age : {Duration{-10min}, Duration{1h}, Duration{27h}, Duration{30h}}) {
-    const Segment last{number_at(kBegan, 2), kBegan + age};
-    HighWater water;
-    water.add(last);
-    water.add(HighWater{.term = 2});  // From its key's mark.
-    EXPECT_EQ(water.time, last.born);
-    EXPECT_EQ(water.time_in_term(), std::max(last.born, kBegan));
-  }
-}
-
 TEST(LongRun, AReceiptOfSuchANumberPutsNoClockInDoubt) {
   const EventTime now = kBegan + 27h;
   const tracking::Testimony told{.at = kStart,
                                  .wall_clock = now,
-                                 .beacon = Beacon{.first_segment = number_at(kBegan, 2), .term = 2},
-                                 .receipt = mixcast::Receipt{number_at(kBegan, 2) + 100, now - 1s}};
+                                 .beacon = Beacon{.first_segment = number_limit(kBegan, 2), .term = 2},
+                                 .receipt = mixcast::Receipt{number_limit(kBegan, 2) + 100, now - 1s}};
   EXPECT_EQ(tracking::choose_run_start(kStart, {&told, 1}, {.wall_clock = now}), now + 1ms);
 }
 

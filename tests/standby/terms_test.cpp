@@ -484,8 +484,7 @@ TEST(Terms, OneIsAboveThoseOfAllCopies) {
   show.restart(kA, {});
   show.run_for(5s);
   ASSERT_FALSE(show.machine(kA).disk.segments.empty());
-  EXPECT_GE(show.status(kA).term,
-            term_of(show.machine(kA).disk.segments.rbegin()->first, wall_clock_at(show.agenda.now())));
+  EXPECT_GE(show.status(kA).term, show.machine(kA).disk.segments.rbegin()->second.run.term);
 }
 
 }  // namespace

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "base/segment.h"
-#include "base/term.h"
 #include "media/skew.h"
+#include "origin/archive/old_numbers.h"
 #include "tests/support/packets.h"
 #include "tests/support/scratch.h"
 

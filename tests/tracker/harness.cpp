@@ -85,6 +85,7 @@ void World::restart_origin(Host& host, OriginOptions options) {
                                .last_stored = options.last_stored,
                                .key_is_new = options.key_is_new,
                                .last_term = options.last_term,
+                               .last_number = options.last_number,
                                .own_tickets = options.tickets,
                                .net_cap = options.net_cap,
                                .own_tracker = options.own_tracker};

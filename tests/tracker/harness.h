@@ -62,6 +62,7 @@ struct OriginOptions {
   Rate net_cap;
   std::optional<Address> own_tracker;
   Term last_term = 0;
+  SegmentId last_number = 0;
 };
 
 // Trackers, origins and viewers on a small simulated network, with real cryptography.

@@ -11,13 +11,13 @@ namespace {
 // Whether a run of that length, at 60 segments a second, is followed by higher numbers or by none. All that
 // is left of it is what its viewers retell, and the servers' clocks show `wall` since its start.
 bool numbers_rise_after(Duration run, Duration wall, bool with_receipt = false) {
-  const SegmentId first = number_at(kEpoch, 0);
+  const SegmentId first = number_limit(kEpoch, 0);
   const SegmentId last = first + 60 * (run / 1s);
   tracking::Testimony told{
       .wall_clock = kEpoch + wall, .beacon = Beacon{.first_segment = first}, .retold_clock = kEpoch + run};
   if (with_receipt) told.receipt = Receipt{last, kEpoch + run};
   const auto start = tracking::choose_run_start({}, {&told, 1}, {.wall_clock = told.wall_clock});
-  return !start || number_at(*start, 0) > last;
+  return !start || number_limit(*start, 0) > last;
 }
 
 TEST(Hearsay, NumbersDoNotFallWhenOnlyViewersKnowTheTime) {
@@ -33,7 +33,7 @@ TEST(Hearsay, NumbersDoNotFallWhenAllClocksAreSetBackToTheStartOfALongRun) {
 TEST(Hearsay, AStrangersStepsDoNotAddUpAndDoNotHoldUpALaterStart) {
   EventTime wall = kEpoch;
   EventTime stored = kEpoch;
-  tracking::Testimony told{.beacon = Beacon{.first_segment = number_at(kEpoch, 0)}};
+  tracking::Testimony told{.beacon = Beacon{.first_segment = number_limit(kEpoch, 0)}};
   for (int restart = 0; restart < 20; ++restart) {
     told.wall_clock = wall += 100ms;
     told.retold_clock = wall + 23h;
@@ -46,9 +46,9 @@ TEST(Hearsay, AStrangersStepsDoNotAddUpAndDoNotHoldUpALaterStart) {
 
 TEST(Hearsay, WhereAllClocksAreBehindAStrangerMovesTheClockByMinutesAndDoesNotStopTheStart) {
   const tracking::Testimony told{.wall_clock = kEpoch - 1h,
-                                 .beacon = Beacon{.first_segment = number_at(kEpoch, 0)},
+                                 .beacon = Beacon{.first_segment = number_limit(kEpoch, 0)},
                                  .retold_clock = kEpoch + 23h,
-                                 .receipt = Receipt{number_at(kEpoch, 0) + 1800, kEpoch + 1min}};
+                                 .receipt = Receipt{number_limit(kEpoch, 0) + 1800, kEpoch + 1min}};
   EXPECT_EQ(tracking::choose_run_start({}, {&told, 1}, {told.wall_clock}), kEpoch + 11min + 1ms);
 }
 

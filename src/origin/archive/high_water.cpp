@@ -7,12 +7,9 @@
 namespace mixcast {
 
 void HighWater::add(const Segment& segment) {
-  const Term its_term = term_of(segment);
-  // A number that seems ahead of its birth may be a day behind it, in the next term.
-  const EventTime numbered = its_term == 0 ? time_of(segment.id, 0) : segment.born;
-  time = std::max(time, std::optional{std::max(segment.born, numbered)});
-  if (segment.born >= born) std::tie(born, event) = std::pair{segment.born, segment.run.event};
-  if (segment.id > number) std::tie(number, term) = std::pair{segment.id, its_term};
+  if (segment.born >= time)
+    std::tie(time, born, event) = std::tuple{segment.born, segment.born, segment.run.event};
+  if (segment.id > number) std::tie(number, term) = std::pair{segment.id, term_of(segment)};
 }
 
 void HighWater::add(const HighWater& other) {

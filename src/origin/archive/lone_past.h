@@ -15,20 +15,13 @@ struct LonePast {
   SegmentId told = 0;                  // The same as trackers and viewers tell.
   SegmentId ended = 0;                 // All up to this number belongs to events that were ended.
 
-  [[nodiscard]] SegmentId on_disk() const;
+  [[nodiscard]] SegmentId on_disk() const { return std::max(stored, notes.highest()); }
   // The highest number that anybody knows of.
   [[nodiscard]] SegmentId last() const { return std::max({on_disk(), marked, told}); }
-  // The same for a run that begins with `next`: a higher number that only a note has is of a later term.
-  [[nodiscard]] SegmentId last_before(SegmentId next) const;
-
-  // The last number of an event that is ended before such a run has begun.
-  [[nodiscard]] SegmentId end_before(SegmentId next, const Path& folder) const;
-  // The last number of an event whose run has come that far. A rival may have come further.
-  [[nodiscard]] SegmentId end_after(SegmentId numbered) const { return std::max(told, numbered); }
 
   // Notes in that folder what it lacks. A new folder that follows an ended event lacks nothing.
   Result<> note_loss(const Path& folder);
-  // Joins the run's first segment to last_before() it.
+  // Joins the run's first segment to last(), which is always lower.
   void link(Segment& first) const;
   // After link(): so that a folder which has missed an event that nobody ended can export the next.
   Result<> note_break(const Path& folder, const Segment& first) const;

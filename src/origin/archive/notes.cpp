@@ -111,6 +111,11 @@ std::set<SegmentId> Notes::owed() const {
   return all;
 }
 
+SegmentId Notes::highest() const {
+  const std::set<SegmentId> all = owed();
+  return std::max(floor(), all.empty() ? 0 : *all.rbegin());
+}
+
 Result<> write_note(const Path& folder, const Note& note) {
   Note widened = note;
   const auto joined = note.kind == NoteKind::kFloor ? join_floors(folder, widened) : std::vector<Note>{};

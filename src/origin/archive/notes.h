@@ -91,6 +91,8 @@ struct Notes {
   [[nodiscard]] bool inside_event(SegmentId highest_stored) const { return highest_stored > last_end(); }
   // The numbers that an archive must hold, since a note names them.
   [[nodiscard]] std::set<SegmentId> owed() const;
+  // Of those, and of the pruned ones.
+  [[nodiscard]] SegmentId highest() const;
   bool operator==(const Notes&) const = default;
 };
 

@@ -6,6 +6,7 @@
 #include <sstream>
 
 #include "origin/archive/evidence.h"
+#include "origin/archive/old_numbers.h"
 
 namespace mixcast {
 namespace {

@@ -75,7 +75,7 @@ SegmentId floor_over(const ChunkFile& file, const ChunkFile& next) {
   if (ours.empty()) return floor;
   if (const auto theirs = jumps ? segments_in(next) : std::vector<Segment>{}; !theirs.empty()) {
     const Segment& after = theirs.front();
-    const SegmentId by_then = number_at(after.born, term_of(ours.back()));
+    const SegmentId by_then = ours.back().id + (after.born - ours.back().born) / 1ms;
     floor = std::min(floor, std::max({by_then, after.previous, after.known.number}));
   }
   return std::max(floor, ours.back().id);

@@ -42,12 +42,6 @@ constexpr Duration kRootWait = 1500ms;
 constexpr Duration kRetirement = 2500ms;
 // As far as two servers' readings of the event clock may be apart.
 constexpr Duration kClockDoubt = 2s;
-// Numbers that are further behind the clock would pass for an earlier term's. They rather jump while there is
-// no show, but only by as much as a takeover's do.
-constexpr Duration kLongestLag = 26h;
-constexpr Duration kIdleLag = 14h;
-constexpr Duration kIdle = 1min;
-static_assert(kLongestLag + kLongestWait < kTermSpan * 1ms && is_new_term(0, kIdleLag / 1ms));
 // Less than a successor waits to hear where we have stopped.
 constexpr Duration kLastWait = 400ms;
 constexpr Duration kLongestLastWait = 1400ms;  // While the successor waits, and slow disks get on.
@@ -138,8 +132,7 @@ void Partnership::advance(Instant now, bool stored) {
   if (acting() && !appointed_) begin_term(now);
   acting() && appointed_ ? heed_witnesses() : keep_witnesses_word(now);
   if (acting() && !spliced_ && origin_.ready() && std::exchange(may_splice_, false)) splice(now);
-  if (acting() && inherited_) leave_inherited_numbers(now);
-  if (acting() && appointed_ && origin_.ready()) keep_up_with_clock(now);
+  if (acting() && appointed_ && origin_.ready()) keep_numbers_safe(now);
   if (member_.end_is_ordered()) end_ordered_ = std::min(end_ordered_, now);
   if (health_.has_finished || (has_published_all && member_.wants_end())) note_terms_ahead();
   if (member_.state().role == Role::kDeposed) step_down(now, stored);
@@ -267,19 +260,12 @@ void Partnership::begin_term(Instant now) {
     awaits_notes_ = true;
   }
   lateness_.reset();
-  origin_.appoint(now, {takeover_->term, complete ? std::optional{last->id + 1} : number_for_old_input(now)});
+  origin_.appoint(now, {takeover_->term, complete ? std::optional{last->id + 1} : std::nullopt});
   inherited_ = complete ? std::optional{takeover_->numbered_in} : std::nullopt;
   appointed_ = may_splice_ = true;
   news_.push_back(
       fmt::format("this server is now the acting origin (term {}){}", takeover_->term,
                   member_.incomplete() ? "; its archive is incomplete until a partner fills it" : ""));
-}
-
-// Input that is numbered by the clock long after its birth would pass for a later term's.
-std::optional<SegmentId> Partnership::number_for_old_input(Instant now) const {
-  const Instant born = reserve_.oldest_birth();
-  if (!health_.clock || born > now - kLongestWait / 2 || born < now - (kIdleLag - 1h)) return std::nullopt;
-  return number_at(*health_.clock - (now - born), takeover_->term);
 }
 
 // They may remember what every disk, and etcd too, has forgotten.
@@ -359,23 +345,17 @@ void Partnership::splice(Instant now) {
 // After a handover our numbers are in another server's term. If that one loses its disk, and etcd forgets
 // too, it may begin the term again, at the clock's reading then. So we stay below the reading at which we
 // last heard it. Numbers rise some thirty times slower than the clock, so that is rarely reached.
-void Partnership::leave_inherited_numbers(Instant now) {
-  if (!origin_.ready()) return;
-  const Instant heard = member_.last_heard_owner(now, *inherited_);
-  if (heard == now ||
-      origin_.last_number() < number_at(origin_.announcer().event_time(heard) - kClockDoubt, *inherited_))
-    return;
-  origin_.leap(now);
-  inherited_.reset();
-}
-
-void Partnership::keep_up_with_clock(Instant now) {
-  const SegmentId allowed =
-      number_at(origin_.announcer().event_time(now), inherited_.value_or(takeover_->term));
-  const Duration lag = (allowed - origin_.last_number()) * 1ms;
-  if (lag < (now - health_.last_input > kIdle ? kIdleLag : kLongestLag)) return;
-  origin_.leap(now);
-  inherited_.reset();
+//
+// A server that has forgotten our term may also have begun a lower one in a later period, and so above us.
+void Partnership::keep_numbers_safe(Instant now) {
+  const Announcer& announcer = origin_.announcer();
+  const SegmentId last = origin_.last_number();
+  const SegmentId theirs = member_.highest_published();
+  const Instant heard = inherited_ ? member_.last_heard_owner(now, *inherited_) : now;
+  if ((heard != now && last >= number_limit(announcer.event_time(heard) - kClockDoubt, *inherited_)) ||
+      (last < theirs && theirs < number_limit(announcer.event_time(now), takeover_->term)))
+    origin_.leap(now);
+  if (inherited_ && announcer.first_segment() != *takeover_->after + 1) inherited_.reset();
 }
 
 std::optional<Cut> Partnership::poll_cut() {

@@ -87,12 +87,10 @@ class Partnership final : public Node {
   [[nodiscard]] bool ends_short_of(Term term);
   void note_terms_ahead();
   void begin_term(Instant now);
-  [[nodiscard]] std::optional<SegmentId> number_for_old_input(Instant now) const;
   void heed_witnesses();
   void keep_witnesses_word(Instant now);
   void splice(Instant now);
-  void leave_inherited_numbers(Instant now);
-  void keep_up_with_clock(Instant now);
+  void keep_numbers_safe(Instant now);
   void step_down(Instant now, bool stored);
   void watch_for_end(Instant now);
 

@@ -39,6 +39,9 @@ void Publisher::preview(Instant now, const Cut& cut) {
 
 void Publisher::advance(Instant now) {
   if (config_.may_have_rival) rival_guard_.advance(now, origin_->next_number_at() == kNever);
+  if (!ended_ && origin_->next_number_at() != kNever &&
+      is_at_end_of_range(origin_->last_number(), origin_->announcer().term()))
+    origin_->leap(now);
   if (partnership_) {
     feed_partnership(now);
     partnership_->advance(now, gatherer_.next_wakeup() == kNever && is_settled());

@@ -69,7 +69,7 @@ void Origin::add_swarm(Rung rung) {
 
 Instant Origin::next_number_at() const {
   if (!ready() || announcer_.has_lost()) return kNever;
-  const EventTime next = time_of(next_number() + 1, announcer_.term());
+  const EventTime next = limit_reaches(next_number() + 1, announcer_.term());
   return Instant{next - announcer_.event_time(Instant{})};
 }
 

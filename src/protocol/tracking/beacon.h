@@ -3,8 +3,8 @@
 #include <optional>
 
 #include "base/crypto/crypto.h"
-#include "base/term.h"
 #include "protocol/ticket/keys.h"
+#include "protocol/tracking/numbering.h"
 
 namespace mixcast {
 
@@ -37,8 +37,8 @@ constexpr bool has_ended(Edition edition) { return edition % 2 == 1; }
 constexpr SegmentId run_of(Edition edition) { return edition / 2; }
 
 // A time that the event clock has reached.
-constexpr EventTime proved_by(const Beacon& beacon) {
-  return time_of(beacon.end.value_or(beacon.first_segment), beacon.term);
+inline EventTime proved_by(const Beacon& beacon) {
+  return limit_reaches(beacon.end.value_or(beacon.first_segment), beacon.term);
 }
 
 void write_beacon(Writer& out, const Beacon& beacon);

@@ -24,11 +24,6 @@ enum class Signed { kSegment, kEnd };
 [[nodiscard]] bool is_authentic(const Crypto& crypto, const ChannelId& channel, const Receipt& receipt,
                                 Signed what = Signed::kSegment);
 
-// A time that the event clock has reached.
-constexpr EventTime proved_by(const Receipt& receipt) {
-  return std::max(receipt.born, time_of(receipt.number, term_of(receipt.number, receipt.born)));
-}
-
 // 0 for none.
 constexpr SegmentId number_of(const std::optional<Receipt>& receipt) { return receipt ? receipt->number : 0; }
 

@@ -63,7 +63,7 @@ void Announcer::appoint(Instant now, const Appointment& appointment) {
 }
 
 void Announcer::leap(Instant now) {
-  begin_run(now, event_time(now), number_at(event_time(now), term()));
+  begin_run(now, event_time(now), number_limit(event_time(now), term()));
   reschedule();
 }
 
@@ -320,10 +320,27 @@ void Announcer::try_to_start(Instant now) {
   if (!start) return warn(now, "waiting for a safe segment number: " + start.error());
   if (appointment_)
     return begin_run(now, *start,
-                     appointment_->first_segment.value_or(number_at(*start, appointment_->term)));
-  for (const Testimony& each : testimonies)
+                     appointment_->first_segment.value_or(number_limit(*start, appointment_->term)));
+  const EventTime credited{first_number(*start, now - created_, testimonies, own) * 1ms};
+  begin_lone_run(now, *start, credited, testimonies);
+}
+
+// It begins above every number that it knows of, in a later term's range if need be. An origin that has never
+// had partners rather waits for its clock, since only the clock would survive the loss of its disk.
+void Announcer::begin_lone_run(Instant now, EventTime start, EventTime credited,
+                               std::span<const Testimony> testimonies) {
+  SegmentId known = config_.last_number;
+  for (const Testimony& each : testimonies) {
     highest_term_ = std::max(highest_term_, each.beacon ? each.beacon->term : 0);
-  begin_run(now, *start, first_number(*start, now - created_, testimonies, own) + lead_of(highest_term_));
+    known = std::max(known, number_of(each.receipt));
+  }
+  for (; number_limit(credited, highest_term_) <= known; ++highest_term_) {
+    if (highest_term_ == 0 ? !is_new_term(number_limit(credited, 0), known) : highest_term_ + 1 >= kLastTerm)
+      return warn(now,
+                  "waiting for a safe segment number: the clocks are behind what this event has already "
+                  "published; set them right");
+  }
+  begin_run(now, start, number_limit(credited, highest_term_));
 }
 
 // Our own tracker reads our own wall clock, and so does not confirm it.
@@ -373,7 +390,7 @@ void Announcer::take_audience_back(Instant now, Instant sent, const Status& stat
   const EventTime proved = std::max(event_time(now), proved_by(other));
   const EventTime retold = std::min(status.retold_clock.value_or(EventTime{}), proved + kMostHearsay);
   const EventTime start = std::max(proved, status.running_clock.value_or(retold) + (now - sent)) + 1ms;
-  begin_run(now, start, number_at(start, highest_term_));
+  begin_run(now, start, number_limit(start, highest_term_));
   warning_ = "the other origin with this key has gone; this one takes the audience back";
 }
 

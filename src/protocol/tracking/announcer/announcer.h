@@ -23,6 +23,7 @@ struct AnnouncerConfig {
   std::optional<EventTime> last_stored;      // The birth of the newest segment on disk. The disk may be old.
   bool key_is_new = false;                   // It is known never to have published.
   Term last_term = 0;                        // On disk.
+  SegmentId last_number = 0;                 // The highest that its disk or its key's mark names.
   bool elected = false;                      // It begins only when it is appointed.
   std::optional<Key> ticket_issuer;          // Watching needs a ticket that this key has signed,
   bool own_tickets = false;                  // or else one from ticket::own_issuer().
@@ -57,7 +58,7 @@ class Announcer {
   // The host's clock may be set while it waits to begin.
   void set_wall_clock(Instant now, EventTime time);
   void appoint(Instant now, const Appointment& appointment);
-  // For one that went on with its predecessor's numbers: begins a run with its own term's.
+  // Begins a run in its term's present range, and so leaves a predecessor's, or one that is used up.
   void leap(Instant now);
   // Another origin has been elected. This one announces no more, and can send its neighbors to ask about it.
   void retire();
@@ -126,6 +127,8 @@ class Announcer {
   void note_earlier(const Beacon& beacon);
   void take_testimony(Instant now, Instant sent, Session& session, const tracking::Status& status);
   void try_to_start(Instant now);
+  void begin_lone_run(Instant now, EventTime start, EventTime credited,
+                      std::span<const tracking::Testimony> testimonies);
   [[nodiscard]] bool awaits_viewers(Instant now) const;
   [[nodiscard]] std::vector<tracking::Testimony> recent_testimonies() const;
   [[nodiscard]] tracking::OwnKnowledge own_knowledge(Instant now) const;

@@ -27,11 +27,7 @@ EventTime proved_floor(std::span<const Testimony> testimonies, Reading last_stor
   EventTime floor = last_stored.value_or(EventTime{});
   for (const Testimony& each : testimonies) {
     if (each.beacon) floor = std::max(floor, proved_by(*each.beacon));
-    if (!each.receipt) continue;
-    // Its number is no time if it may be of a later term than it seems. Our own will be beyond it anyway.
-    const bool seems_earlier =
-        each.beacon && term_of(each.receipt->number, each.receipt->born) < each.beacon->term;
-    floor = std::max(floor, seems_earlier ? each.receipt->born : proved_by(*each.receipt));
+    if (each.receipt) floor = std::max(floor, each.receipt->born);
   }
   return floor;
 }

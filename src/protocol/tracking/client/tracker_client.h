@@ -88,10 +88,6 @@ class TrackerClient {
   [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer);
   [[nodiscard]] Instant next_wakeup() const { return next_wakeup_; }
 
-  // Answers a request as a tracker would, for one who can reach only us, at `self`.
-  [[nodiscard]] tracking::Reply stand_in(Instant now, const tracking::Request& request,
-                                         const Address& self) const;
-
   // Both are known before the first Candidates, and stay known.
   [[nodiscard]] const std::optional<Beacon>& beacon() const { return beacon_; }
   [[nodiscard]] std::optional<EventTime> event_time(Instant now) const {
