@@ -4,6 +4,7 @@
 
 #include <regex>
 
+#include "cli/rewind_flags.h"
 #include "cli/role.h"
 #include "cli/rung_flags.h"
 #include "cli/web.h"
@@ -116,14 +117,17 @@ Result<> check(BroadcastFlags& flags) {
     if (!source->is_on_network() && flags.inputs.size() > 1)
       return fail("--input: '{}' cannot be one of several", input);
     options.sources.push_back(*source);
-    // A script waits for these to finish.
-    options.exit_at_end = options.exit_at_end || source->kind == "file" || source->kind == "stdin";
+    // A script waits for these to finish, unless it has asked for a replay.
+    options.exit_at_end |=
+        (source->kind == "file" || source->kind == "stdin") && options.page.past.window == 0s;
   }
   if (!options.page.starts_at.empty() && !is_moment(options.page.starts_at))
     return fail("--starts-at: give a time with its zone, such as 2030-06-01T19:00+02:00");
   if (!options.stream_key.empty() && !is_good_stream_key(options.stream_key)) {
     return fail("--stream-key: use 10 to 64 letters, digits, '-' and '_'");
   }
+  if (!options.page.past.cdn.empty() && options.page.past.window == 0s)
+    return fail("--rewind-url requires --rewind-s");
   if (flags.caps_net && options.page.safety_net.empty())
     return fail("--safety-net-kbps requires --safety-net");
   if (options.origin.listen.port == 0) return fail("--listen: the link needs a fixed port, not 0");
@@ -224,6 +228,7 @@ void add_broadcast_command(CLI::App& app) {
       ->type_name("SECRET");
   add_address(command, "--control", options.control, "Where the control room is served");
   add_page_flags(command, options.page);
+  add_rewind_flags(command, options.page.past);
   // Real browsers got their first picture in 1.1 to 1.6 s, where they had taken 3.4 to 4. Off, since it needs
   // a relay and a CDN, which carried about 3% of the bytes, and they play 1.15 s behind, not 0.7 to 0.9. Turn
   // it on if many watch by phone or on lossy lines (journal/safety-net.md).

@@ -2,6 +2,7 @@
 
 #include <sched.h>
 
+#include "cli/rewind_flags.h"
 #include "cli/role.h"
 #include "cli/settings.h"
 #include "cli/web.h"
@@ -53,6 +54,7 @@ Result<> check_addresses(EdgeFlags& flags) {
   flags.feeder.channel = flags.link.channel;
   flags.options.title = percent_decoded(flags.link.title);
   flags.feeder.trackers = *trackers;
+  if (flags.options.past.origins.empty()) flags.options.past.origins = past::origins_at(flags.link.trackers);
   if (flags.feeder.ticket.empty()) flags.feeder.ticket = flags.link.ticket;
   Address& listen = flags.options.listen;
   if (listen == Address{}) listen = {any_address_for(*trackers).ip, kDefaultPort};
@@ -133,6 +135,7 @@ void add_edge_command(CLI::App& app) {
                   "Where browsers reach --web; by default at the public address")
       ->type_name("URL");
   add_ticket(command, flags->feeder.ticket);
+  add_rewind_flags(command, flags->options.past);
   const auto check = [flags] {
     return check_credential(*flags).and_then([&] { return check_site(flags->options); }).and_then([&] {
       return check_addresses(*flags);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "edge/http/stream_site.h"
+#include "edge/past/upstream.h"
 #include "edge/shard/coordinator.h"
 #include "platform/http/server.h"
 #include "viewer/run_viewer.h"
@@ -22,6 +23,7 @@ struct EdgeOptions {
   http::PublicPort web;
   std::string web_url;  // By default it is made of the public address.
   std::string title;    // Of the event, for the watch page.
+  past::UpstreamOptions past;
   // Optional. It is called once a second on the caller's thread, and must not block.
   std::function<void(const EdgeStatus&)> on_status;
 };

@@ -6,12 +6,21 @@
 namespace mixcast {
 
 PageSite::PageSite(const ChannelId& channel, DoorSocket doors)
-    : folder_(fmt::format("/{}/", to_hex(channel))), stream_(channel), doors_(std::move(doors)) {
+    : channel_(channel),
+      folder_(fmt::format("/{}/", to_hex(channel))),
+      stream_(channel),
+      doors_(std::move(doors)) {
   doors_.add(stream_.door());
+}
+
+void PageSite::offer_past(std::shared_ptr<past::Source> source) {
+  past_ = std::make_unique<past::Site>(channel_, std::move(source));
+  doors_.add(past_->door());
 }
 
 void PageSite::set_event(const std::optional<EventState>& event) {
   stream_.set_event(event);
+  if (event && past_) past_->set_event(*event);
   if (event && event->secrets) doors_.exchange(host_now());
 }
 
@@ -31,10 +40,13 @@ void PageSite::set_route(const StreamSite::Route& route) {
 void PageSite::tick(Instant now) {
   doors_.exchange(now);
   stream_.tick(now, wall_clock());
+  if (past_) past_->tick(now, wall_clock());
 }
 
 http::Response PageSite::respond(const http::Request& request) {
   if (request.path.starts_with(StreamSite::kRoot)) return stream_.respond(host_now(), wall_clock(), request);
+  if (past_ && request.path.starts_with(past_->root()))
+    return past_->respond(host_now(), wall_clock(), request);
   if (request.path == folder_ + "event.json") {
     return {.type = "application/json",
             .body = description_.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace),

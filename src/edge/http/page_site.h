@@ -5,16 +5,19 @@
 #include "edge/http/door_socket.h"
 #include "edge/http/page_details.h"
 #include "edge/http/stream_site.h"
+#include "edge/past/site.h"
 
 namespace mixcast {
 
-// What `broadcast`, `relay` and `edge` all serve to browsers: the watch page, CHANNEL/event.json and the HTTP
-// stream. Only the web server's tasks may call it.
+// What `broadcast`, `relay` and `edge` all serve to browsers: the watch page, CHANNEL/event.json, the HTTP
+// stream and the past. Only the web server's tasks may call it.
 class PageSite {
  public:
   PageSite(const ChannelId& channel, DoorSocket doors);
   PageSite(const PageSite&) = delete;
 
+  // Before the first set_event().
+  void offer_past(std::shared_ptr<past::Source> source);
   void set_event(const std::optional<EventState>& event);
   void describe(const PageDetails& details);
   void set_route(const StreamSite::Route& route);
@@ -29,13 +32,17 @@ class PageSite {
   [[nodiscard]] nlohmann::json& description() { return description_; }
   [[nodiscard]] StreamSite& stream() { return stream_; }
   [[nodiscard]] DoorSocket& doors() { return doors_; }
+  // Null unless it is offered.
+  [[nodiscard]] past::Site* past() { return past_.get(); }
 
  private:
+  ChannelId channel_;
   std::string folder_;
   nlohmann::json description_ = nlohmann::json::object();
   SharedPoster poster_;
   StreamSite stream_;
   DoorSocket doors_;
+  std::unique_ptr<past::Site> past_;
 };
 
 }  // namespace mixcast

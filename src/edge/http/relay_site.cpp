@@ -34,10 +34,13 @@ struct RelaySite::Site {
   std::map<Address, Instant> hls_players;  // By IP address, since HLS tells no two apart.
   std::mutex stats_mutex;
   StreamSite::Stats stats;
+  std::atomic<bool> has_past = false;
+  std::atomic<Instant> replay_heard = kLongAgo;  // When an origin last offered one.
 
   http::Response respond(const http::Request& request) {
     if (request.path.starts_with(NetSite::kRoot)) return net.respond(host_now(), request.path);
-    if (auto own = page.respond(request); own.status != 404 || request.path.starts_with(StreamSite::kRoot))
+    if (auto own = page.respond(request); own.status != 404 || request.path.starts_with(StreamSite::kRoot) ||
+                                          request.path.starts_with(page.folder()))
       return own;
     http::Response response = hls.respond(host_now(), wall_clock(), request);
     if (response.status == 200 && hls_players.size() < kMaxPlayers)
@@ -53,8 +56,16 @@ struct RelaySite::Site {
     page.description()["ended"] = event && event->beacon.beacon.end;
   }
 
+  void note_past(const past::Store& store) {
+    has_past = store.head().has_value();
+    replay_heard = has_past && store.head()->ended ? store.head_heard() : kLongAgo;
+    page.description().erase("rewind");
+    if (has_past) page.description()["rewind"] = nlohmann::json::object();
+  }
+
   void tick(Instant now) {
     page.tick(now);
+    if (page.past() != nullptr) note_past(page.past()->store());
     std::erase_if(hls_players, [&](const auto& player) { return now - player.second > kPlayerGone; });
     const std::scoped_lock lock{stats_mutex};
     stats = stream.stats(now);
@@ -97,6 +108,23 @@ void RelaySite::attach(ViewerOptions& relay) {
 
 void RelaySite::set_stream_bandwidth(Rate bandwidth) {
   server_.post([site = site_, bandwidth] { site->stream.set_bandwidth(bandwidth); });
+}
+
+void RelaySite::offer_past(const past::UpstreamOptions& options) {
+  server_.post(
+      [site = site_, options] { site->page.offer_past(past::make_upstream(site->channel, options)); });
+}
+
+void RelaySite::share_uplink(Rate uplink, Rate used) {
+  // Both stay below the marks at which live viewers are turned away.
+  constexpr double kMostOfUplink = 0.7;
+  constexpr double kMostBusy = 0.5;
+  uplink_ = uplink;
+  past_share_ = std::clamp(past_share_ * (load().busy > kMostBusy ? 0.7 : 1.1), 0.01, 1.0);
+  const Rate spare = std::max(Rate::kbps(uplink.to_kbps() * kMostOfUplink - used.to_kbps()) * past_share_,
+                              past::kLeastBandwidth);
+  server_.limit_bulk_rate(spare);
+  server_.post([site = site_, spare] { site->page.past()->set_bandwidth(spare); });
 }
 
 void RelaySite::set_route(const StreamSite::Route& route) {
@@ -144,6 +172,18 @@ void RelaySite::see_players_out() {
   server_.post([site = site_, wanted] { wanted->set_value(site->hls.still_wanted(host_now())); });
   for (const Instant until = host_now() + answer.get(); host_now() < until && !stop_requested();)
     std::this_thread::sleep_for(100ms);
+  serve_replay();
+}
+
+// The origin's head may tell of the end a little later than the mesh did.
+void RelaySite::serve_replay() {
+  constexpr Duration kLongestUnheard = 10s;
+  const Instant ended = host_now();
+  while (site_->has_past && !stop_requested() &&
+         host_now() < std::max(ended, site_->replay_heard.load()) + kLongestUnheard) {
+    share_uplink(uplink_, {});
+    std::this_thread::sleep_for(StreamSite::kTick);
+  }
 }
 
 }  // namespace mixcast

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "edge/http/stream_site.h"
+#include "edge/past/upstream.h"
 #include "platform/http/server.h"
 #include "viewer/run_viewer.h"
 
@@ -15,6 +16,10 @@ class RelaySite {
   // Has the relay feed it. The relay's loop must end before this object moves or goes.
   void attach(ViewerOptions& relay);
   void set_stream_bandwidth(Rate bandwidth);
+  // Before attach(). It serves the past if the origin does.
+  void offer_past(const past::UpstreamOptions& options);
+  // Gives the past what live viewers, who now take `used`, leave of `uplink`. Call it at least once a second.
+  void share_uplink(Rate uplink, Rate used);
   void set_route(const StreamSite::Route& route);
   // For event.json. `viewers` are those of the whole event.
   void describe(const std::string& title, int viewers);
@@ -24,7 +29,8 @@ class RelaySite {
   // As of a moment ago. Its `viewers` include those of HLS.
   [[nodiscard]] StreamSite::Stats stats() const;
   [[nodiscard]] http::Load load() const { return server_.load(); }
-  // After the event: serves on until HLS players have had its end, or a stop is requested.
+  // After the event: serves on until HLS players have had its end and the replay is over, or a stop is
+  // requested.
   void see_players_out();
 
  private:
@@ -32,10 +38,13 @@ class RelaySite {
   RelaySite(std::shared_ptr<Site> site, http::Server server);
   void add(const Body& body);
   void update(const ViewerStats& stats);
+  void serve_replay();
 
   std::shared_ptr<Site> site_;
   http::Server server_;
   Viewer* relay_ = nullptr;
+  Rate uplink_;
+  double past_share_ = 1;  // Of the spare bandwidth, as far as the CPU allows.
 };
 
 }  // namespace mixcast

@@ -40,7 +40,8 @@ Head head_in(const json& fields) {
             .first = fields.at("first"),
             .last = fields.at("last"),
             .ended = fields.at("ended"),
-            .window = span_in(fields.at("window_ms"))};
+            .window = span_in(fields.at("window_ms")),
+            .cdn = fields.at("cdn")};
   for (const json& rung : fields.at("rungs")) head.rungs.push_back({rung.at("name"), rung.at("height")});
   return head;
 }
@@ -86,7 +87,8 @@ std::string sign_head(const EventKey& key, const Head& head) {
                     {"last", head.last},
                     {"ended", head.ended},
                     {"window_ms", head.window / 1ms},
-                    {"rungs", rungs}};
+                    {"rungs", rungs},
+                    {"cdn", head.cdn}};
   return sign_index(key, kHeadName, bytes_of(fields.dump(-1, ' ', false, json::error_handler_t::replace)));
 }
 

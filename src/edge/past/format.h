@@ -49,6 +49,7 @@ struct Head {
   bool ended = false;
   Duration window{};  // `from` is at most so far behind live.
   Ladder rungs;       // An event with one quality has one.
+  std::string cdn;    // The URL at which pages ask first, if any.
 
   // Whether the slice is or will soon be there.
   [[nodiscard]] bool covers(const SliceName& name) const;

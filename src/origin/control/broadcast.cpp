@@ -126,6 +126,7 @@ class Director {
         watches = !write_note(data, NoteKind::kReached, tracker.published(now));
       const Edition known = tracker.edition();
       page_.update({.ended = true, .next_is_on = run_of(known) > stored && !has_ended(known)});
+      page_.share_uplink(options_.config.uplink, {}, options_.uplink_assumed);
       report();
     };
     run_tracker({.listen = options_.origin.listen,
@@ -175,6 +176,7 @@ class Director {
                                     .origin_http_viewers = page_.stream_stats().viewers,
                                     .input = Rate::kbps(stock.sample.stream_kbps)};
     room_.update(distribution);
+    page_.set_edges(distribution.edges);
     stock.vitals.add({distribution.metrics()});
     disk_free_mb_ = stock.sample.disk_free_mb;
     // The badge waits for a complaint to last. A standby's health cannot, since people act on it.
@@ -259,6 +261,7 @@ Result<bool> set_up_and_run(BroadcastOptions options, const Report& report) {
   add_partners_trackers(options, *identity);
 
   options.page.on_air_at = last_on_air(options.origin.data);
+  std::tie(options.page.past.folder, options.page.past.key) = std::pair{options.origin.data, identity->key};
   const auto poster = read_poster(options.page.poster);
   if (!poster) return fail("{}", poster.error());
   auto page = WatchPage::open(options.page, options.origin.listen, identity->link,

@@ -14,6 +14,8 @@ namespace {
 
 // Of the uplink, for HTTP streams. The rest is the mesh's.
 constexpr double kStreamShare = 1.0 / 3;
+// Of the uplink, which the past leaves free for keyframes, repairs and joiners.
+constexpr double kLiveReserve = 0.3;
 constexpr std::size_t kMaxWaitingVisits = 4096;
 // A show that began early and has been off the air for this long was a rehearsal.
 constexpr Duration kLongestBreak = 15min;
@@ -115,6 +117,10 @@ Result<WatchPage> WatchPage::open(const WatchPageOptions& options, const Address
   const std::shared_ptr<Site> site{
       new Site{.page{event.channel, std::move(*doors)}, .details = details, .on_air_at = options.on_air_at}};
   site->page.description()["fallbacks"] = options.fallbacks;
+  if (options.past.window > 0s) {
+    site->page.offer_past(past::make_archive_source(options.past, wall_clock()));
+    site->page.description()["rewind"] = nlohmann::json::object();
+  }
   site->note({});
   return http::Server::start(options.web.listen.value_or(mesh_port), std::bind_front(&Site::respond, site),
                              {.is_public = true, .certificate = options.web.certificate})
@@ -136,8 +142,26 @@ void WatchPage::share_uplink(Rate uplink, Rate used, bool is_assumed) {
   const Rate unused{uplink.bits_per_second - used.bits_per_second};
   // Held to a guess, the page would take seconds on a line that has room.
   if (!is_assumed) server_.limit_rate(std::max(unused * (2.0 / 3), uplink * 0.125));
-  server_.post([site = site_, spare = unused * (2.0 / 3), most = uplink * kStreamShare] {
+  const double left = unused.to_kbps() - stream_stats().lasting_rate.to_kbps();
+  const Rate for_past = std::max(Rate::kbps(left - uplink.to_kbps() * kLiveReserve), past::kLeastBandwidth);
+  server_.limit_bulk_rate(for_past);
+  server_.post([site = site_, for_past, spare = unused * (2.0 / 3), most = uplink * kStreamShare] {
+    if (site->page.past() != nullptr) site->page.past()->set_bandwidth(for_past);
     site->page.stream().set_bandwidth(std::min(spare, most), most);
+  });
+}
+
+void WatchPage::set_edges(const std::vector<tracking::EdgeReport>& edges) {
+  if (site_->page.past() == nullptr) return;
+  std::vector<Address> hosts;
+  std::vector<std::string> urls;
+  for (const tracking::EdgeReport& edge : edges) {
+    hosts.push_back(edge.first_shard);
+    if (!edge.url.empty()) urls.push_back(edge.url);
+  }
+  server_.post([site = site_, hosts, urls] {
+    site->page.past()->set_edges(hosts);
+    site->page.description()["rewind"]["edges"] = urls;
   });
 }
 

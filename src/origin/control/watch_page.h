@@ -3,6 +3,7 @@
 #include "edge/http/page_details.h"
 #include "edge/http/stream_site.h"
 #include "host/event_link.h"
+#include "origin/past/archive_source.h"
 #include "platform/http/server.h"
 #include "platform/os/system.h"
 
@@ -17,6 +18,7 @@ struct WatchPageOptions {
   std::vector<std::string> fallbacks;  // The URLs of relays' sites.
   std::string safety_net;              // The URL of one, or of a CDN in front of it.
   Instant on_air_at = kLongAgo;        // When the event was last on the air, before this process began.
+  past::ArchiveOptions past;
 };
 
 // Null for an empty path.
@@ -43,6 +45,8 @@ class WatchPage {
   // Who has asked for event.json since the last call.
   [[nodiscard]] std::vector<Address> take_visits();
   void update(const News& news);
+  // All of the event's. Pages get the past from them, also after the end.
+  void set_edges(const std::vector<tracking::EdgeReport>& edges);
   void describe(const PageDetails& details);
   // Whether the event has been on air lately, so that its start is no longer shown.
   [[nodiscard]] bool has_begun() const;
@@ -50,8 +54,8 @@ class WatchPage {
   void add(const Body& body);
   // As of a moment ago.
   [[nodiscard]] StreamSite::Stats stream_stats() const;
-  // Holds the page's downloads and the HTTP streams to what the mesh, which now sends at `used`, can spare of
-  // `uplink`.
+  // Holds the page's downloads, the HTTP streams and the past to what the mesh, which now sends at `used`,
+  // can spare of `uplink`.
   void share_uplink(Rate uplink, Rate used, bool is_assumed);
   [[nodiscard]] const std::string& link() const { return link_; }
 

@@ -93,7 +93,8 @@ class ArchiveSource final : public Source {
               .first = map.lowest(),
               .last = event.highest,
               .ended = event.end.has_value(),
-              .window = options_.window};
+              .window = options_.window,
+              .cdn = options_.cdn};
     if (head.event == before.event) head.rungs = before.rungs;
     if (head.rungs.empty() || head.to != before.to) add_rungs(head.rungs, map);
     return head;

@@ -8,7 +8,8 @@ namespace mixcast::past {
 struct ArchiveOptions {
   Path folder;
   EventKey key;
-  Duration window{};  // How far behind live a viewer may go.
+  Duration window{};  // How far behind live a viewer may go. Zero stands for no rewind.
+  std::string cdn;
 };
 
 // Cuts slices out of the archive's last event and signs them, on request. It stores nothing, so any partner

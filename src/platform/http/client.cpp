@@ -22,7 +22,9 @@ namespace beast = boost::beast;
 using asio::use_awaitable;
 using Task = asio::awaitable<void>;
 using Question = beast::http::request<beast::http::string_body>;
-using Reply = beast::http::response<beast::http::string_body>;
+using Reply = beast::http::response_parser<beast::http::string_body>;
+
+constexpr std::size_t kMaxAnswerToPost = 8 << 20;
 
 std::vector<std::string> ask_the_system(const std::string& name) {
   asio::io_context io;
@@ -86,10 +88,12 @@ class Client::Connection {
     if (!tls.key.empty()) tls_.use_private_key_file(tls.key, asio::ssl::context::pem);
   }
 
-  Reply exchange(Question request, Duration patience, const std::stop_token& stop) {
+  Result<Answer> exchange(Question request, std::size_t max_bytes, Duration patience,
+                          const std::stop_token& stop) {
     request.set(beast::http::field::host, authority_);
     request.prepare_payload();
     Reply response;
+    response.body_limit(max_bytes);
     std::exception_ptr failure;
     asio::co_spawn(io_, converse(request, response, patience),
                    [&](std::exception_ptr thrown) { failure = thrown; });
@@ -100,8 +104,12 @@ class Client::Connection {
     io_.restart();
     io_.run();
     if (failure || !response.keep_alive()) stream_.reset();
-    if (failure) std::rethrow_exception(failure);
-    return response;
+    try {
+      if (failure) std::rethrow_exception(failure);
+    } catch (const boost::system::system_error& error) {
+      return fail("{}", error.code().message());
+    }
+    return Answer{static_cast<int>(response.get().result_int()), std::move(response.get().body())};
   }
 
  private:
@@ -174,12 +182,12 @@ Result<Client::Answer> Client::post_with(const Fields& fields, const std::string
                                          const std::stop_token& stop) {
   Question request{beast::http::verb::post, path, 11, body};
   for (const auto& [name, value] : fields) request.set(name, value);
-  try {
-    Reply response = connection_->exchange(std::move(request), patience, stop);
-    return Answer{static_cast<int>(response.result_int()), std::move(response.body())};
-  } catch (const boost::system::system_error& error) {
-    return fail("{}", error.code().message());
-  }
+  return connection_->exchange(std::move(request), kMaxAnswerToPost, patience, stop);
+}
+
+Result<Client::Answer> Client::get(const std::string& path, std::size_t max_bytes, Duration patience,
+                                   const std::stop_token& stop) {
+  return connection_->exchange({beast::http::verb::get, path, 11}, max_bytes, patience, stop);
 }
 
 }  // namespace mixcast::http

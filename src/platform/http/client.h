@@ -19,7 +19,7 @@ struct ClientTls {
   std::string key;
 };
 
-// Posts to one server over a connection that it keeps. It blocks, so it needs a thread of its own.
+// Asks one server over a connection that it keeps. It blocks, so it needs a thread of its own.
 class Client {
  public:
   struct Answer {
@@ -41,6 +41,8 @@ class Client {
   // A stop makes it fail at once.
   Result<Answer> post_with(const Fields& fields, const std::string& path, const std::string& body,
                            Duration patience, const std::stop_token& stop = {});
+  Result<Answer> get(const std::string& path, std::size_t max_bytes, Duration patience,
+                     const std::stop_token& stop);
 
  private:
   class Connection;

@@ -59,6 +59,10 @@ struct Response {
   Fields fields;         // More headers.
   // A better answer may come. For so long the request is held, and handled anew at each Server::ask_again().
   Duration hold{};
+  // And at least this often.
+  Duration recheck = 1h;
+  // It is paced by Server::limit_bulk_rate(), and so delays no other answer.
+  bool is_bulk = false;
   // For a request that must be handled only once: while it is held, this is polled for the better answer.
   std::function<std::optional<Response>()> await;
   // If set, it is given the body to write. That expires when the client is gone.

@@ -95,7 +95,8 @@ class Server::Threads {
   [[nodiscard]] Load load() const {
     Load all;
     for (const Worker& worker : workers_)
-      all = {all.bytes_sent + worker.bytes_sent(), std::max(all.busy, worker.busy())};
+      all = {all.bytes_sent + worker.bytes_sent(), all.bulk_bytes + worker.bulk_bytes(),
+             std::max(all.busy, worker.busy())};
     return all;
   }
   [[nodiscard]] int count() const { return static_cast<int>(workers_.size()); }
@@ -176,6 +177,11 @@ void Server::repeat(Duration period, std::function<void()> task) {
 void Server::limit_rate(Rate rate) {
   threads_->tell_workers(
       [each = rate * (1.0 / threads_->count())](Worker& worker) { worker.limit_rate(each); });
+}
+
+void Server::limit_bulk_rate(Rate rate) {
+  threads_->tell_workers(
+      [each = rate * (1.0 / threads_->count())](Worker& worker) { worker.limit_bulk_rate(each); });
 }
 
 void Server::ask_again() { threads_->tell_workers(&Worker::ask_again); }

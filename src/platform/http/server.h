@@ -39,6 +39,7 @@ struct ServerOptions {
 
 struct Load {
   std::uint64_t bytes_sent = 0;  // In answers and streams, since the start.
+  std::uint64_t bulk_bytes = 0;  // They are not among those.
   double busy = 0;               // The busiest thread's share of a core, over about a second.
 };
 
@@ -57,6 +58,8 @@ class Server {
   void repeat(Duration period, std::function<void()> task);
   // What all sites together may draw, in answers and TLS handshakes. Streams are apart.
   void limit_rate(Rate rate);
+  // The same for bulk answers.
+  void limit_bulk_rate(Rate rate);
   // After what has been posted: see Response::hold.
   void ask_again();
   [[nodiscard]] Address address() const;

@@ -170,7 +170,7 @@ Task Worker::converse(std::shared_ptr<Connection> connection) {
     const std::string_view body = has_body ? body_of(response) : "";
     if (response.stream && has_body)
       co_return co_await serve_stream(connection, response, format_head(response, headers, more));
-    co_await write(*connection, format_head(response, headers, more), body);
+    co_await write(*connection, format_head(response, headers, more), body, response.is_bulk);
     if (!more) co_return;
   }
 }
@@ -203,17 +203,18 @@ Response Worker::respond(Request request) {
 }
 
 // The client's time runs only while it is the client that we wait for.
-Task Worker::write(Connection& connection, std::string head, std::string_view body) {
-  if (body.size() < pacer_.slice()) head += std::exchange(body, {});
+Task Worker::write(Connection& connection, std::string head, std::string_view body, bool is_bulk) {
+  Pacer& pacer = is_bulk ? bulk_pacer_ : pacer_;
+  if (body.size() < pacer.slice()) head += std::exchange(body, {});
   Duration left = service_.is_public ? kResponseLimit : kRequestLimit;
   for (std::string_view rest = head; !rest.empty();) {
-    const std::string_view slice = rest.substr(0, pacer_.slice());
+    const std::string_view slice = rest.substr(0, pacer.slice());
     connection.set_deadline(kNever);
-    co_await pacer_.wait_for_turn(connection, slice.size());
+    co_await pacer.wait_for_turn(connection, slice.size());
     const Instant began = steady_now();
     connection.set_deadline(began + left);
     co_await connection.write(asio::buffer(slice));
-    bytes_sent_ += slice.size();
+    (is_bulk ? bulk_bytes_ : bytes_sent_) += slice.size();
     left -= steady_now() - began;
     places_.touch(&connection);
     rest = slice.size() < rest.size() ? rest.substr(slice.size()) : std::exchange(body, {});

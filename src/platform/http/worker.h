@@ -28,13 +28,15 @@ class Worker {
 
   void adopt(tcp::socket socket, const Address& caller);
   void limit_rate(Rate rate) { pacer_.set_rate(rate); }
+  void limit_bulk_rate(Rate rate) { bulk_pacer_.set_rate(rate); }
   // See Response::hold.
   void ask_again();
   // From now on its context runs out of work once the connections have ended.
   void stop() { sweep_timer_.cancel(); }
   [[nodiscard]] asio::io_context& context() { return context_; }
-  // Any thread may call these two.
+  // Any thread may call these three.
   [[nodiscard]] std::uint64_t bytes_sent() const { return bytes_sent_; }
+  [[nodiscard]] std::uint64_t bulk_bytes() const { return bulk_bytes_; }
   [[nodiscard]] double busy() const { return busy_; }
 
  private:
@@ -44,7 +46,7 @@ class Worker {
   asio::awaitable<Response> respond_in_time(Connection& connection, const Request& request);
   Response poll(const Response& awaited);
   Response respond(Request request);
-  Task write(Connection& connection, std::string head, std::string_view body);
+  Task write(Connection& connection, std::string head, std::string_view body, bool is_bulk);
   Task serve_stream(std::shared_ptr<Connection> connection, const Response& response, std::string head);
 
   Service& service_;
@@ -52,9 +54,11 @@ class Worker {
   std::set<Connection*> connections_;
   std::set<Connection*> held_;  // Their requests wait for a better answer.
   Pacer pacer_;
+  Pacer bulk_pacer_;
   double handshake_rate_;
   FairRate tls_handshakes_;
   std::atomic<std::uint64_t> bytes_sent_ = 0;
+  std::atomic<std::uint64_t> bulk_bytes_ = 0;
   std::atomic<double> busy_ = 0;
   Instant swept_ = steady_now();
   Duration cpu_time_{};

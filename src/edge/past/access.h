@@ -1,0 +1,40 @@
+#pragma once
+
+#include "base/fair_share.h"
+#include "edge/tracker/door.h"
+#include "platform/http/message.h"
+#include "platform/os/system.h"
+#include "protocol/tracking/event_state.h"
+
+namespace mixcast::past {
+
+// Decides who may read the past. In an event with tickets the files are in a secret folder, which is the same
+// for all viewers and servers, so that a CDN can cache them. A ticket buys the folder's name.
+class Access {
+ public:
+  // A folder is handed out for so long, and is served for as long again.
+  static constexpr Duration kFolderPeriod = 10min;
+
+  explicit Access(const ChannelId& channel) : channel_(channel) {}
+
+  void set_event(const EventState& event);
+  [[nodiscard]] bool is_known() const { return is_open_ || secrets_; }
+  [[nodiscard]] bool is_open() const { return is_open_; }
+  [[nodiscard]] tracking::Door& door() { return door_; }
+
+  // "SECRET/", or empty in an open event.
+  [[nodiscard]] std::string folder(EventTime wall_clock) const;
+  // The rest of a path that begins with a folder that is served.
+  [[nodiscard]] std::optional<std::string_view> file_in(EventTime wall_clock, std::string_view path) const;
+  // Checks the request's ticket, and redirects it to the head in the current folder.
+  [[nodiscard]] http::Response admit(Instant now, EventTime wall_clock, const http::Request& request);
+
+ private:
+  ChannelId channel_;
+  tracking::Door door_{real_crypto(), channel_, true, fresh_seed()};
+  bool is_open_ = false;
+  std::optional<ticket::Secrets> secrets_;
+  FairRate checks_{1000, 100ms};  // A fifth of what live viewers may cost.
+};
+
+}  // namespace mixcast::past

@@ -1,0 +1,92 @@
+#include "edge/past/site.h"
+
+#include "base/crypto/hex.h"
+
+namespace mixcast::past {
+namespace {
+
+// How often the head is fetched while requests come, and while none do.
+constexpr Duration kBusyPeriod = 500ms;
+constexpr Duration kIdlePeriod = 2s;
+// A request for the head waits for a newer one than this.
+constexpr Duration kOldestHead = 1s;
+
+http::Response later(std::string_view why, int status = 503) {
+  return {.status = status, .body = fmt::format("{}\n", why), .hold = 2s, .recheck = 20ms};
+}
+
+http::Response found(const Store::File& file, std::string cache) {
+  return {.type = "application/octet-stream",
+          .shared_body = http::SharedBody{*file, file},
+          .cache = std::move(cache)};
+}
+
+}  // namespace
+
+Site::Site(const ChannelId& channel, std::shared_ptr<Source> source)
+    : root_(fmt::format("/{}/past/", to_hex(channel))), access_(channel), store_(std::move(source)) {}
+
+void Site::set_bandwidth(Rate bandwidth) {
+  bytes_.set_rate(static_cast<double>(std::max<std::int64_t>(bandwidth.bytes_in(1s), 1)));
+}
+
+void Site::set_edges(const std::vector<Address>& edges) {
+  edges_.clear();
+  for (const Address& edge : edges) edges_.insert({edge.ip});
+}
+
+void Site::tick(Instant now, EventTime wall_clock) {
+  if (access_.is_known()) store_.refresh_head(now, root_ + access_.folder(wall_clock), kIdlePeriod);
+}
+
+// No cache may keep a refusal, since each can soon be wrong.
+http::Response Site::respond(Instant now, EventTime wall_clock, const http::Request& request) {
+  http::Response response = route(now, wall_clock, request);
+  if (response.status != 200) response.cache = "no-store";
+  return response;
+}
+
+http::Response Site::route(Instant now, EventTime wall_clock, const http::Request& request) {
+  if (!access_.is_known()) return {.status = 503, .body = "this server has not joined the event\n"};
+  const std::string_view path = std::string_view{request.path}.substr(root_.size());
+  if (path == kHeadName && !access_.is_open()) return access_.admit(now, wall_clock, request);
+  const auto file = access_.file_in(wall_clock, path);
+  if (!file) return {.status = 403, .body = "this folder is not served; show the ticket again\n"};
+
+  const std::string folder = root_ + access_.folder(wall_clock);
+  store_.refresh_head(now, folder, kBusyPeriod);
+  if (file == kHeadName) return serve_head(now);
+  const auto name = SliceName::parse(*file);
+  return name ? serve_slice(now, folder, *name, {request.from.ip}) : http::not_found();
+}
+
+http::Response Site::serve_head(Instant now) const {
+  if (store_.head_heard() == kLongAgo) return later("no origin has answered");
+  http::Response response =
+      store_.head() ? found(store_.head_file(), "public, max-age=1") : http::not_found();
+  if (now - store_.head_checked() > kOldestHead)
+    std::tie(response.hold, response.recheck) = std::pair{500ms, 10ms};
+  return response;
+}
+
+http::Response Site::serve_slice(Instant now, const std::string& folder, const SliceName& name,
+                                 const Address& client) {
+  const std::optional<Head>& head = store_.head();
+  if (!head || !head->covers(name))
+    return now - store_.head_heard() > kOldestHead ? later("no origin has answered") : http::not_found();
+  if (!head->is_complete(name.slot)) return later("that has not been recorded yet", 404);
+  if (!edges_.contains(client) && !bytes_.allows(now, client)) return later("this server is full");
+  const Store::Entry entry = store_.slice(now, folder, name);
+  if (entry.kind == Answer::Kind::kLater) return later("it is on its way");
+  if (entry.kind == Answer::Kind::kAbsent) return http::not_found();
+
+  bytes_.charge(now, client, static_cast<double>(entry.file->size()));
+  const Duration lifetime = access_.is_open() ? 24h : Access::kFolderPeriod;
+  http::Response response =
+      found(entry.file, entry.expires == kNever ? fmt::format("public, max-age={}, immutable", lifetime / 1s)
+                                                : "public, max-age=5");
+  response.is_bulk = true;
+  return response;
+}
+
+}  // namespace mixcast::past

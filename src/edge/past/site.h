@@ -1,0 +1,45 @@
+#pragma once
+
+#include <set>
+
+#include "edge/past/access.h"
+#include "edge/past/store.h"
+
+namespace mixcast::past {
+
+// So that answers which are under way finish.
+inline constexpr Rate kLeastBandwidth = Rate::kbps(100);
+
+// Serves an event's past under /CHANNEL/past/. Only the web server's tasks may call it.
+class Site {
+ public:
+  Site(const ChannelId& channel, std::shared_ptr<Source> source);
+
+  // Nothing is served before the first call. The last one holds after the event's end.
+  void set_event(const EventState& event) { access_.set_event(event); }
+  // What live viewers leave. Requests beyond it wait, and are then refused.
+  void set_bandwidth(Rate bandwidth);
+  // These are served first, since each passes a slice on to many.
+  void set_edges(const std::vector<Address>& edges);
+  // Call it a few times a second.
+  void tick(Instant now, EventTime wall_clock);
+
+  [[nodiscard]] const std::string& root() const { return root_; }
+  [[nodiscard]] http::Response respond(Instant now, EventTime wall_clock, const http::Request& request);
+  [[nodiscard]] const Store& store() const { return store_; }
+  [[nodiscard]] tracking::Door& door() { return access_.door(); }
+
+ private:
+  [[nodiscard]] http::Response route(Instant now, EventTime wall_clock, const http::Request& request);
+  [[nodiscard]] http::Response serve_head(Instant now) const;
+  [[nodiscard]] http::Response serve_slice(Instant now, const std::string& folder, const SliceName& name,
+                                           const Address& client);
+
+  std::string root_;
+  Access access_;
+  Store store_;
+  std::set<Address> edges_;  // Without their ports.
+  FairRate bytes_{1};
+};
+
+}  // namespace mixcast::past

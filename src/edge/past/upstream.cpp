@@ -1,0 +1,123 @@
+#include "edge/past/upstream.h"
+
+#include "edge/past/disk_cache.h"
+#include "platform/http/client.h"
+
+namespace mixcast::past {
+namespace {
+
+using Kind = Answer::Kind;
+
+constexpr Duration kHeadPatience = 1500ms;
+constexpr Duration kSlicePatience = 10s;
+constexpr Duration kLongestQuiet = 2s;
+// While another origin answers.
+constexpr Duration kRestAfterFailure = 30s;
+// A server closes a connection that has been idle for 5 s.
+constexpr Duration kLongestIdle = 4s;
+
+auto progress_of(const Head& head) { return std::pair{head.to, head.ended}; }
+
+class Upstream final : public Source {
+ public:
+  Upstream(const ChannelId& channel, UpstreamOptions options)
+      : channel_(channel), options_(std::move(options)) {}
+
+  // An origin that is cut off from its partners still answers, so the others are asked when one has no news.
+  Answer fetch_head(const std::string& folder, const std::stop_token& stop) override {
+    Answer best;
+    const std::size_t count = options_.origins.size();
+    for (std::size_t first = leader_, i = 0; i < count && !stop.stop_requested(); ++i) {
+      const std::size_t origin = (first + i) % count;
+      if (best.head && host_now() < failed_[origin] + kRestAfterFailure) continue;
+      http::Client::Answer got = get(origin, folder + std::string{kHeadName}, kHeadPatience, stop);
+      if (got.status == 404 && !best.head) return leader_ = origin, Answer{Kind::kAbsent};
+      const std::optional<Head> head = verify_head(channel_, got.body);
+      if (!head) failed_[origin] = host_now();
+      if (!head || (best.head && progress_of(*head) <= progress_of(*best.head))) continue;
+      leader_ = origin;
+      best = {Kind::kFound, std::move(got.body), false, head};
+      if (head->last != std::exchange(newest_, head->last)) news_at_ = host_now();
+      if (host_now() - news_at_ < kLongestQuiet) break;
+    }
+    return best;
+  }
+
+  Answer fetch_slice(const std::string& folder, const SliceName& name, const std::stop_token& stop) override {
+    std::call_once(opened_, [&] { open_cache(); });
+    const std::string key = name.to_string();
+    if (auto file = disk_ ? disk_->get(key) : std::nullopt; file && verify_slice(channel_, name, *file))
+      return {Kind::kFound, std::move(*file), true};
+    http::Client::Answer got = get(leader_, folder + key, kSlicePatience, stop);
+    const std::optional<Slice> slice = verify_slice(channel_, name, got.body);
+    if (!slice) return {got.status == 404 ? Kind::kAbsent : Kind::kLater};
+    if (disk_ && slice->is_final) disk_->put(key, got.body);
+    return {Kind::kFound, std::move(got.body), slice->is_final};
+  }
+
+ private:
+  struct Idle {
+    std::size_t origin = 0;
+    Instant since;
+    std::unique_ptr<http::Client> client;
+  };
+
+  void open_cache() {
+    auto opened = DiskCache::open(options_.cache_folder, options_.cache_mb * 1'000'000);
+    if (!opened)
+      return warn(fmt::format("--rewind-cache: {}, so the past is kept only in memory", opened.error()));
+    disk_ = std::move(*opened);
+  }
+
+  // The status is 0 if no answer came.
+  http::Client::Answer get(std::size_t origin, const std::string& path, Duration patience,
+                           const std::stop_token& stop) {
+    std::unique_ptr<http::Client> client = take_client(origin);
+    auto answer = client ? client->get(path, kMaxSliceBytes, patience, stop) : fail("no client");
+    if (!answer) return {};
+    const std::scoped_lock lock{mutex_};
+    idle_.push_back({origin, host_now(), std::move(client)});
+    return std::move(*answer);
+  }
+
+  // The one that was used last, whose congestion window is still open.
+  std::unique_ptr<http::Client> take_client(std::size_t origin) {
+    std::unique_lock lock{mutex_};
+    std::erase_if(idle_,
+                  [](const Idle& each) { return !each.client || host_now() - each.since > kLongestIdle; });
+    const auto found = std::ranges::find(idle_.rbegin(), idle_.rend(), origin, &Idle::origin);
+    if (found != idle_.rend()) return std::move(found->client);
+    lock.unlock();
+    auto client = http::Client::open(options_.origins[origin], {});
+    return client ? std::make_unique<http::Client>(std::move(*client)) : nullptr;
+  }
+
+  const ChannelId channel_;
+  const UpstreamOptions options_;
+  // Only one thread at a time fetches the head.
+  SegmentId newest_ = -1;
+  Instant news_at_ = kLongAgo;
+  std::vector<Instant> failed_{options_.origins.size(), kLongAgo};
+
+  std::atomic<std::size_t> leader_ = 0;
+  std::once_flag opened_;
+  std::unique_ptr<DiskCache> disk_;
+  std::mutex mutex_;
+  std::vector<Idle> idle_;
+};
+
+}  // namespace
+
+std::vector<std::string> origins_at(const std::vector<std::string>& trackers) {
+  std::vector<std::string> urls;
+  for (const char* scheme : {"http://", "https://"}) {
+    for (const std::string& tracker : trackers) urls.push_back(scheme + tracker);
+  }
+  return urls;
+}
+
+std::shared_ptr<Source> make_upstream(const ChannelId& channel, UpstreamOptions options) {
+  return std::make_shared<Upstream>(channel, std::move(options));
+}
+
+}  // namespace mixcast::past

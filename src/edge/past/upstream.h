@@ -1,0 +1,20 @@
+#pragma once
+
+#include "edge/past/source.h"
+#include "platform/os/system.h"
+
+namespace mixcast::past {
+
+struct UpstreamOptions {
+  std::vector<std::string> origins;  // The URLs of their web servers, without a path.
+  Path cache_folder = "/var/tmp";
+  std::uint64_t cache_mb = 50'000;
+};
+
+// Where `broadcast` has its web server by default, for each of a link's trackers.
+[[nodiscard]] std::vector<std::string> origins_at(const std::vector<std::string>& trackers);
+
+// Takes the past from the origin whose archive is furthest ahead, verifies it, and keeps it on disk.
+[[nodiscard]] std::shared_ptr<Source> make_upstream(const ChannelId& channel, UpstreamOptions options);
+
+}  // namespace mixcast::past
