@@ -7,6 +7,7 @@ import { canRun, newLinkSecret, parseLink, Peer } from "./peer.js";
 import { hex } from "./player/bytes.js";
 import { HlsPlayer } from "./player/hls_player.js";
 import { maxHeightFor } from "./player/wish.js";
+import { loadRewind } from "./rewind/on_demand.js";
 import { Screen } from "./screen.js";
 import { storage } from "./storage.js";
 import { Supply } from "./stream/supply.js";
@@ -25,6 +26,7 @@ if (seat) link.options.set("ticket", `${link.options.get("ticket").split("~")[0]
 const ticket = link?.options.get("ticket");
 const sharing = byId("sharing");
 const ownSite = new URL(".", location).href;
+const shuffled = (list) => list.map((each) => [Math.random(), each]).sort(([a], [b]) => a - b).map(([, each]) => each);
 let supply = link && openSupply(); // Before all else, so that its request has the connection that the page came by.
 const screen = new Screen(() => supply.openVideo());
 let peer = null; // The viewer in the mesh. Its code is fetched behind the first picture.
@@ -40,12 +42,24 @@ let siteIsBehind = false; // Video has begun since it said "ended".
 
 // The audience spreads over the link's edges. The page's own site comes first if it is one of them, and else after them.
 // If that site is a tracker's, it is `broadcast`. Its standby is then among the other trackers, with a site like it.
-function openSupply() {
-  const shuffled = (list) => list.map((each) => [Math.random(), each]).sort(([a], [b]) => a - b).map(([, each]) => each);
+function linkedSites() {
   const edges = [...shuffled(link.options.getAll("edge")), ...shuffled(relays)];
   const first = edges.filter((edge) => edge.replace(/\/?$/, "/") === ownSite);
   const partners = link.trackers.includes(location.host) ? link.trackers.map((tracker) => `${location.protocol}//${tracker}/`) : [];
-  return new Supply(link, [...first, byId("first-edge")?.href, ...edges, ownSite, ...partners], steer, { maxHeight: maxHeightFor(byId("screen")) });
+  return [...first, byId("first-edge")?.href, ...edges, ownSite, ...partners];
+}
+
+function openSupply() {
+  return new Supply(link, linkedSites(), steer, { maxHeight: maxHeightFor(byId("screen")) });
+}
+
+// Its code is fetched behind the first picture.
+function considerRewind() {
+  if (!screen.event.rewind || hls || (!screen.player.showing && endedAt === null)) return;
+  loadRewind(({ Rewind }) => {
+    screen.rewind = new Rewind(screen, byId("screen"), link, linkedSites());
+    screen.refresh();
+  });
 }
 
 // A phone pays for upload with its battery and its data plan, and is cut off in the background.
@@ -143,6 +157,7 @@ function followHls() {
 // Ten times a second, and whenever there is news.
 function steer() {
   if (hls) followHls();
+  considerRewind();
   if (!supply) return;
   if (!peer && canRun() && performance.now() - brokeAt > RETRY_MS && (screen.player.showing || supply.hasNoHeadStart)) joinMesh();
   const wish = (supply.wish = screen.player.wish);

@@ -5,7 +5,7 @@ import { LivePlayer } from "./player/player.js";
 import { Story, wordsFor } from "./story.js";
 
 // What the audience is doing, as far as a fan in each state can tell. Other states show no count.
-const AUDIENCE = { live: "watching", listening: "watching", paused: "watching", buffering: "watching", skipping: "watching", upcoming: "waiting", waiting: "waiting", interrupted: "waiting" };
+const AUDIENCE = { live: "watching", rewound: "watching", listening: "watching", paused: "watching", buffering: "watching", skipping: "watching", upcoming: "waiting", waiting: "waiting", interrupted: "waiting" };
 const WAYS = ["mesh", "tunneled", "plain", "native"];
 
 export class Screen {
@@ -14,6 +14,8 @@ export class Screen {
   rung = ""; // The name of the one that plays.
   event = {};
   onUpdate;
+  rewind; // From rewind/index.js, once that is loaded.
+  #live; // The viewer's status. While the past plays, #status is another.
   #story = new Story();
   #status;
   #figuresAt = 0;
@@ -39,11 +41,17 @@ export class Screen {
   }
 
   // Call ten times a second.
-  update(status) {
+  update(live) {
+    this.#live = live;
+    this.refresh();
+  }
+
+  refresh() {
+    const status = this.rewind?.statusFor(this.#live) ?? this.#live;
     clearTimeout(this.#ending);
     // The player may hold a reserve, so the curtain waits for its last picture.
     if (status.state === "ended" && this.state === "live" && this.player.showing) {
-      this.#ending = setTimeout(() => this.update(status), 100);
+      this.#ending = setTimeout(() => this.refresh(), 100);
       return;
     }
     this.#status = status;
@@ -73,8 +81,8 @@ export class Screen {
     const [badge, headline = "", detail = ""] = wordsFor(state, this.#status, this.event);
     const { viewers } = this.event;
     document.body.dataset.state = state;
-    this.player.controls.available = ["live", "listening", "paused", "buffering", "skipping"].includes(state);
-    byId("curtain").hidden = state === "live" || state === "paused";
+    this.player.controls.available = ["live", "rewound", "replay", "listening", "paused", "buffering", "skipping"].includes(state);
+    byId("curtain").hidden = ["live", "rewound", "replay", "paused"].includes(state);
     show({ badge, headline, detail, viewers: viewers > 0 && AUDIENCE[state] ? `${viewers.toLocaleString()} ${AUDIENCE[state]}` : "" });
     this.onUpdate?.();
   }

@@ -10,7 +10,9 @@ const BY_ITSELF = "It will play here by itself. There is no need to reload.";
 // For each state: the badge, then the headline and the detail that cover the picture.
 const WORDS = {
   live: () => ["Live"],
-  listening: () => ["Live", "Audio only"],
+  rewound: () => ["Not live"],
+  replay: () => ["Replay"],
+  listening: ({ past = "live" }) => [...WORDS[past](), "Audio only"],
   paused: () => ["Paused"],
   joining: () => ["Joining", "Joining the stream"],
   buffering: () => ["Waiting"],
@@ -67,7 +69,7 @@ export class Story {
     if (controls.paused || showing || audioOnly) [this.#liveAt, this.reason] = [now, ""];
     if (controls.paused) return "paused";
     if (audioOnly && controls.quality === "audio") return "listening";
-    if (showing || (audioOnly && document.hidden)) return "live";
+    if (showing || (audioOnly && document.hidden)) return status.past ?? "live";
     return status.skipped_lately ? "skipping" : this.#liveAt === null ? "joining" : "buffering";
   }
 

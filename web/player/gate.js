@@ -19,6 +19,11 @@ export class Gate {
   delayMs = 0; // The age at which the newest segment came.
   unseenMs = 0; // For how long new video has been passing. The player sets it to 0 while it shows pictures.
 
+  // The number of the newest segment that has passed, or -1.
+  get newestId() {
+    return Number(this.#newest.id);
+  }
+
   // `segments` is a ReadableStream as from segments.js. The result ends early if segments are held up on their way.
   admit(segments) {
     let offset = Infinity; // From the sender's clock to ours, by the quickest segment.

@@ -25,6 +25,7 @@ export class LivePlayer {
   #audience = { language: "", onPicture: (picture) => this.#captions.add(picture) };
   #screen;
   #open;
+  #openPast = null;
   #player;
   #reserveMs = STEADY_RESERVE_MS;
 
@@ -32,7 +33,7 @@ export class LivePlayer {
   // of one. That stream begins with a keyframe, brings each segment as the viewer plays it, and ends at every break.
   // `options` are for the Controls.
   constructor(screen, open, options) {
-    this.#open = async () => this.#gate.admit(await open());
+    this.#open = async () => this.#openPast?.() ?? this.#gate.admit(await open());
     this.controls = new Controls(screen, () => this.#obey(), options);
     this.use();
     this.#screen = screen;
@@ -72,6 +73,11 @@ export class LivePlayer {
     return this.#player.bufferS;
   }
 
+  // The number of the last live segment that it has had, or -1.
+  get liveId() {
+    return this.#gate.newestId;
+  }
+
   // The picture's width and height.
   get size() {
     return this.#player.size;
@@ -91,6 +97,12 @@ export class LivePlayer {
   // Keeps the last picture, and takes a new stream at the next steer().
   reopen() {
     this.#player.stop();
+  }
+
+  // Takes its streams from `open`, or with null from the viewer again. They pass no gate.
+  playPast(open) {
+    this.#openPast = open;
+    this.reopen();
   }
 
   // Goes on with another kind of player, by default the best for the viewer's stream.

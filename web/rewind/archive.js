@@ -1,0 +1,102 @@
+// An event's past as this page can verify it: the newest head, and slices of that head's event.
+
+import { verifierFor } from "../stream/verifier.js";
+import { uptime } from "../time.js";
+import { Forgery, readHead, readSlice, slotAt } from "./format.js";
+import { Refusal, Servers } from "./servers.js";
+
+/**
+ * @typedef {import("./format.js").Head} Head
+ * @typedef {{id: number, isPlaying: boolean}} Live The number of the last live segment that the page has shown, or -1.
+ */
+
+const MOST_SEGMENTS_BEHIND = 2000; // A true head is a few seconds old at most.
+const RETRY_MS = { least: 125, most: 30_000 };
+const WINDOW_MARGIN_MS = 4000; // The oldest slice is about to go.
+/** @type {Head} */
+const NO_HEAD = { event: "", began_ms: 0, from_ms: 0, to_ms: 0, first: 0, last: 0, ended: false, window_ms: 0, rungs: [] };
+
+/** @type {(head: Head, live: Live) => boolean} One key signs every event, so a server could pass an old one off as this. */
+const isOfAnotherEvent = ({ first, last, ended }, { id, isPlaying }) => (ended && id > last) || (isPlaying && id < first);
+
+export class Archive {
+  head = NO_HEAD;
+  /** Whether the last answer refused the ticket, or asked for one. */
+  isRefused = false;
+  #servers;
+  #link;
+  #live;
+  /** @type {import("./format.js").Verifier | undefined} */
+  #verifier;
+  #folder = ""; // The secret one of an event with tickets.
+  #offsetMs = -Infinity; // From uptime() to the event's clock, less up to a keyframe interval.
+  #askedAt = -Infinity;
+  #failures = 0;
+
+  /**
+   * @param {{id: string, channel: number[], options: URLSearchParams}} link
+   * @param {() => (string | undefined)[]} sites
+   * @param {() => Live} live
+   */
+  constructor(link, sites, live) {
+    this.#servers = new Servers(link.id, () => [this.head.cdn, ...sites()]);
+    this.#link = link;
+    this.#live = live;
+  }
+
+  /** Whether there is something to play, and of the event that the page shows. */
+  get isOpen() {
+    return this.head.event !== "" && !isOfAnotherEvent(this.head, this.#live());
+  }
+
+  /** What can be played, on the event's clock. */
+  get range() {
+    const { from_ms, to_ms, window_ms, ended } = this.head;
+    if (ended) return { fromMs: from_ms, toMs: to_ms };
+    const toMs = uptime() + this.#offsetMs;
+    return { fromMs: Math.max(from_ms, Math.min(toMs - window_ms + WINDOW_MARGIN_MS, to_ms)), toMs };
+  }
+
+  /** @param {number} periodMs Fetches the head if it is older. */
+  async refresh(periodMs) {
+    if (!(uptime() - this.#askedAt >= (this.#failures ? Math.min(RETRY_MS.least * 2 ** this.#failures, RETRY_MS.most, periodMs) : periodMs))) return;
+    this.#askedAt = Infinity;
+    const ticket = this.#link.options.get("ticket");
+    try {
+      await this.#servers.get(ticket ? `head?ticket=${encodeURIComponent(ticket)}` : "head", async (take, url) => {
+        this.#adopt(await readHead(take, await this.#getVerifier()));
+        this.#folder = url.match(/\/past\/([0-9a-f]{32}\/)head$/)?.[1] ?? "";
+      });
+      [this.#failures, this.isRefused] = [0, false];
+    } catch (error) {
+      ++this.#failures;
+      if (error instanceof Refusal) this.isRefused = error.status === 403;
+    }
+    this.#askedAt = uptime();
+  }
+
+  /**
+   * One try.
+   * @template T
+   * @param {{rung: string, slot: number, signal: AbortSignal}} wanted
+   * @param {(slice: import("./format.js").Slice) => Promise<T>} read
+   */
+  slice({ rung, slot, signal }, read) {
+    const name = `${this.head.event}/${rung}/${slot}`;
+    const mayBeEarly = !this.head.ended && slot >= slotAt(this.head.to_ms);
+    return this.#servers.get(this.#folder + name, async (take) => read(await readSlice(take, name, await this.#getVerifier())), { signal, mayBeEarly });
+  }
+
+  async #getVerifier() {
+    return (this.#verifier ??= await verifierFor(Uint8Array.from(this.#link.channel)));
+  }
+
+  /** @param {Head} head */
+  #adopt(head) {
+    const live = this.#live();
+    if (head.event && (isOfAnotherEvent(head, live) || live.id > head.last + MOST_SEGMENTS_BEHIND)) throw new Forgery("head");
+    if (head.to_ms < this.head.to_ms) return;
+    this.#offsetMs = Math.max(head.event === this.head.event ? this.#offsetMs : -Infinity, head.to_ms - uptime());
+    this.head = head;
+  }
+}

@@ -1,0 +1,141 @@
+// Rewind and replay. The watch page fetches this, as rewind.js, only for an event that offers them. The viewer goes on
+// in the mesh while the player shows the past.
+
+import { uptime } from "../time.js";
+import { Archive } from "./archive.js";
+import { Playback } from "./playback.js";
+import { RungGauge } from "./rung_gauge.js";
+import { Timeline } from "./timeline.js";
+
+/**
+ * @typedef {{state: string, reason?: string, past?: string, rung?: string, rungs?: import("./format.js").Rung[]}} Status
+ * @typedef {object} Player As in player/player.js.
+ * @property {{paused: boolean, quality: string, set(changes: {paused: boolean}): void}} controls
+ * @property {import("./rung_gauge.js").Wish} wish
+ * @property {boolean} showing
+ * @property {number} bufferS
+ * @property {number} liveId
+ * @property {(open: (() => ReadableStream) | null) => void} playPast
+ * @typedef {{player: Player, rung: string, event: {edges?: string[], rewind?: {edges?: string[]}}, refresh(): void}} Screen As in screen.js.
+ */
+
+const TICK_MS = 100;
+// How often the head is fetched. A page that shows no timeline does not fetch it.
+const REFRESH_MS = { soon: 2000, playing: 5000, seldom: 30_000 };
+const NEAR_LIVE_MS = 4000; // The newest slice is not complete yet.
+const HELD_BACK_MS = 100; // By the demuxer, and in the player's last refresh.
+const NO_ENTRY = "the replay needs a ticket that is valid, and not in use by another viewer";
+
+export class Rewind {
+  #screen;
+  #element;
+  #archive;
+  #timeline;
+  #gauge = new RungGauge("");
+  /** @type {Playback | null} */
+  #playback = null;
+  #liveState = "joining";
+  #liveStateAt = 0; // When that last changed.
+  #quality = "auto"; // For which the playback was begun.
+  #heldMs = 0; // By the player, when it last showed a picture.
+  #unpausedAt = uptime();
+  #hasPlayed = false;
+
+  /**
+   * @param {Screen} screen
+   * @param {HTMLElement} element The one that has its player.
+   * @param {ConstructorParameters<typeof Archive>[0]} link
+   * @param {(string | undefined)[]} linkedSites They are asked after those that the event's own site names.
+   */
+  constructor(screen, element, link, linkedSites) {
+    this.#screen = screen;
+    this.#element = element;
+    const luck = Math.random(); // Spreads the audience over the edges, and keeps this page at one.
+    const sites = () => {
+      const { edges = [] } = screen.event.rewind ?? {};
+      return [...edges.slice(luck * edges.length), ...edges, ...linkedSites, ...(screen.event.edges ?? [])];
+    };
+    this.#archive = new Archive(link, sites, () => ({ id: screen.player.liveId, isPlaying: !this.#playback && this.#liveState === "live" && screen.player.showing }));
+    this.#timeline = new Timeline(element, (ms) => this.#seek(ms));
+    let { event } = this.#archive.head;
+    setInterval(() => {
+      if (event !== (event = this.#archive.head.event) && this.#playback) this.#seek(Infinity);
+      this.#steer();
+    }, TICK_MS);
+  }
+
+  /** @type {(live: Status) => Status} What the screen shows in place of the viewer's status. */
+  statusFor(live) {
+    if (live.state !== this.#liveState) [this.#liveState, this.#liveStateAt] = [live.state, uptime()];
+    const { head, isRefused } = this.#archive;
+    if (isRefused && live.state === "ended") return { state: "refused", reason: NO_ENTRY };
+    if (!this.#playback || live.state === "refused") return live;
+    return { state: "live", past: this.#mode, ...(head.rungs.length > 1 && { rungs: head.rungs, rung: this.#playback.rung }) };
+  }
+
+  /** @returns {import("./timeline.js").View["mode"]} */
+  get #mode() {
+    const { ended } = this.#archive.head;
+    if (this.#playback) return ended ? "replay" : "rewound";
+    if (!this.#archive.isOpen) return "hidden";
+    if (this.#liveState === "ended") return ended ? "ended" : "hidden";
+    return this.#liveState === "refused" ? "hidden" : "live";
+  }
+
+  #steer() {
+    const { player } = this.#screen;
+    const { paused, quality } = player.controls;
+    this.#refreshHead();
+    if (player.showing) this.#heldMs = 1000 * player.bufferS + HELD_BACK_MS;
+    if (!paused) this.#unpausedAt = uptime();
+    if (paused && this.#mode === "live" && player.liveId >= 0) this.#keepPlace(player.liveId);
+    if (this.#mode === "ended" && player.liveId < 0 && !this.#hasPlayed) this.#seek(-Infinity);
+    if (this.#playback && quality !== this.#quality) {
+      const ms = this.#playback.positionMs;
+      this.#play({ ms, wasShown: ({ bornMs }) => bornMs <= ms, backMs: paused ? 0 : this.#heldMs });
+    }
+    this.#playback?.setPaused(paused, this.#heldMs);
+    if (this.#playback?.isOver && !player.showing) this.#play(null);
+    this.#show();
+  }
+
+  #refreshHead() {
+    const mode = this.#mode;
+    if (!this.#playback && (!["live", "ended"].includes(this.#liveState) || (mode === "live" && this.#element.classList.contains("idle")))) return;
+    const awaitsNews = (mode === "hidden" || (mode === "rewound" && this.#liveState === "ended")) && uptime() - this.#liveStateAt < REFRESH_MS.seldom;
+    this.#archive.refresh(awaitsNews ? REFRESH_MS.soon : this.#playback ? REFRESH_MS.playing : REFRESH_MS.seldom);
+  }
+
+  #show() {
+    const { head, range } = this.#archive;
+    this.#timeline.show({ mode: this.#mode, beganMs: head.began_ms, ...range, positionMs: this.#playback?.positionMs ?? range.toMs });
+    if (this.#playback || this.#liveState !== "live") this.#screen.refresh();
+  }
+
+  /** @param {number} lastId Of the live segments that the player has had. */
+  #keepPlace(lastId) {
+    const ms = this.#archive.range.toMs - (uptime() - this.#unpausedAt) - NEAR_LIVE_MS / 2;
+    this.#play({ ms, wasShown: ({ id }) => id <= lastId, backMs: this.#heldMs });
+  }
+
+  /** @param {number} ms */
+  #seek(ms) {
+    const { head, range } = this.#archive;
+    const isBeyond = ms > range.toMs - (head.ended ? 0 : NEAR_LIVE_MS);
+    this.#play(isBeyond ? null : { ms: Math.max(ms, range.fromMs) });
+    this.#screen.player.controls.set({ paused: false });
+    this.#screen.refresh();
+    this.#show();
+  }
+
+  /** @param {import("./playback.js").Start | null} start Null stands for live. */
+  #play(start) {
+    const { player, rung } = this.#screen;
+    if (!start && !this.#playback) return;
+    if (!this.#playback) this.#gauge = new RungGauge(rung);
+    this.#playback?.close();
+    const playback = (this.#playback = start && new Playback(this.#archive, this.#gauge, start, () => player.wish));
+    player.playPast(playback && (() => playback.open()));
+    [this.#quality, this.#hasPlayed] = [player.controls.quality, true];
+  }
+}

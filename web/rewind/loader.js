@@ -1,0 +1,101 @@
+// Follows the chain of slices from some moment on, and passes on each verified segment once.
+
+import { uptime } from "../time.js";
+import { slotAt } from "./format.js";
+import { Refusal, sleep } from "./servers.js";
+
+/**
+ * @typedef {import("./format.js").Slice} Slice
+ * @typedef {import("./format.js").Segment & {rung: string}} Segment
+ * @typedef {object} Start
+ * @property {number} ms On the event's clock.
+ * @property {(entry: import("./format.js").Entry) => boolean} [wasShown] For an exact start. Without it, a keyframe nearby will do.
+ * @typedef {object} Owner
+ * @property {() => boolean} hasRoom
+ * @property {() => import("./rung_gauge.js").Wish} wish
+ * @property {(segment: Segment) => void} onSegment
+ */
+
+const POLL_MS = 100;
+const NEAR_SLOTS = 5; // A keyframe further back lies before a break in the event.
+const LEAST_SLICE_MS = 1000;
+
+export class Loader {
+  /** Whether the event's last segment has come. */
+  isDone = false;
+  #archive;
+  #gauge;
+  #owner;
+  #stop = new AbortController();
+  /** @type {Start | null} Until the slice with its keyframe has been found. */
+  #start;
+  #rung = ""; // Of the last segment.
+  /** @type {Set<number>} Of a slice that is not whole yet. */
+  #passed = new Set();
+
+  /**
+   * @param {import("./archive.js").Archive} archive
+   * @param {import("./rung_gauge.js").RungGauge} gauge
+   * @param {Start} start
+   * @param {Owner} owner
+   */
+  constructor(archive, gauge, start, owner) {
+    this.#archive = archive;
+    this.#gauge = gauge;
+    this.#start = start;
+    this.#owner = owner;
+    this.#run(slotAt(start.ms));
+  }
+
+  close() {
+    this.#stop.abort();
+  }
+
+  /** @param {number} slot */
+  async #run(slot) {
+    const { signal } = this.#stop;
+    for (let keepsRung = false; slot !== 0 && !signal.aborted; ) {
+      if (!this.#owner.hasRoom()) {
+        await sleep(POLL_MS);
+        continue;
+      }
+      const { from_ms, to_ms, ended, rungs } = this.#archive.head;
+      const asked = Math.max(slotAt(from_ms), ended ? Math.min(slot, slotAt(to_ms)) : slot);
+      const rung = keepsRung || this.#passed.size > 0 ? this.#rung : this.#gauge.choose(rungs, this.#owner.wish());
+      try {
+        slot = await this.#archive.slice({ rung, slot: asked, signal }, (slice) => this.#read(slice, asked, rung));
+        keepsRung = slot === asked;
+      } catch (error) {
+        if (error instanceof Refusal && error.status === 503) this.#gauge.note(rungs, rung, 1);
+        if (!signal.aborted) this.#archive.refresh(LEAST_SLICE_MS); // The window or the secret folder may have moved on.
+      }
+    }
+    this.isDone = slot === 0;
+  }
+
+  /** @type {(slice: Slice, slot: number, rung: string) => Promise<number>} Returns the slot to go on with. */
+  async #read(slice, slot, rung) {
+    const { entries } = slice;
+    if (this.#beginsEarlier(slice, slot)) return slice.previous;
+    if (this.#rung && rung !== this.#rung && entries[0]?.keyframe === false) return slot; // That is no switch point.
+    this.#start = null;
+    const began = uptime();
+    for await (const segment of slice.segments) {
+      if (this.#passed.has(segment.id)) continue;
+      this.#passed.add(segment.id);
+      this.#rung = rung;
+      this.#owner.onSegment({ ...segment, rung });
+    }
+    this.#passed.clear();
+    if (entries.length > 0) this.#gauge.note(this.#archive.head.rungs, rung, (uptime() - began) / Math.max(entries[entries.length - 1].bornMs - entries[0].bornMs, LEAST_SLICE_MS));
+    return slice.next;
+  }
+
+  /** @type {(slice: Slice, slot: number) => boolean} */
+  #beginsEarlier({ previous, next, entries }, slot) {
+    if (!this.#start || previous < slotAt(this.#archive.head.from_ms)) return false;
+    const { wasShown } = this.#start;
+    if (wasShown) return !entries.some((entry) => entry.keyframe && wasShown(entry));
+    return !entries.some(({ keyframe }) => keyframe) && (next === 0 || slot - previous <= NEAR_SLOTS);
+  }
+}

@@ -1,0 +1,129 @@
+// Plays the past from one moment on. It hands the player each segment at its own pace, as a viewer does live.
+
+import { uptime } from "../time.js";
+import { Loader } from "./loader.js";
+import { AUDIO_RUNG } from "./rung_gauge.js";
+
+/**
+ * @typedef {import("./loader.js").Segment} Segment
+ * @typedef {import("./loader.js").Start & {backMs?: number}} Start It begins so much before the last segment that was shown.
+ */
+
+const TICK_MS = 10;
+const AHEAD_MS = 8000; // It covers a server's death, and an origin's.
+const BEHIND_MS = 2500; // What the player may hold at a pause.
+const LONGEST_STILL_MS = 3000; // A longer break in the event is skipped.
+const STALL = { afterMs: 400, refillMs: 1000 }; // One longer stall is better than many short ones.
+
+export class Playback {
+  /** On the event's clock. */
+  positionMs;
+  /** The name of the one that plays. */
+  rung = "";
+  #loader;
+  /** @type {Start | null} Until the first segment that is to be shown has come. */
+  #start;
+  /** @type {Segment[]} From a keyframe on. */
+  #segments = [];
+  /** @type {{controller: ReadableStreamDefaultController, next: number, fromMs: number} | null} */
+  #player = null;
+  #paused = false;
+  #advancedAt = Infinity; // The clock starts when the player first asks.
+  #stalledMs = 0;
+  #timer = setInterval(() => this.#advance(), TICK_MS);
+
+  /**
+   * @param {import("./archive.js").Archive} archive
+   * @param {import("./rung_gauge.js").RungGauge} gauge
+   * @param {Start} start
+   * @param {() => import("./rung_gauge.js").Wish} wish
+   */
+  constructor(archive, gauge, start, wish) {
+    this.#start = start;
+    this.positionMs = start.ms;
+    const hasRoom = () => this.#start !== null || this.#aheadMs < AHEAD_MS;
+    this.#loader = new Loader(archive, gauge, start, { wish, hasRoom, onSegment: (segment) => this.#add(segment) });
+  }
+
+  /** Whether it has played the event's last segment. */
+  get isOver() {
+    return this.#loader.isDone && !this.#paused && (this.#start !== null || this.#aheadMs === 0);
+  }
+
+  /** What the player reads. It begins at the last keyframe, and marks what has been shown, as player/gate.js does. */
+  open() {
+    this.#advancedAt = Math.min(this.#advancedAt, uptime());
+    /** @type {ReadableStreamDefaultController} */
+    let own;
+    return new ReadableStream({
+      start: (controller) => void (this.#player = { controller: (own = controller), next: -1, fromMs: 0 }),
+      cancel: () => void (this.#player?.controller === own && (this.#player = null)),
+    });
+  }
+
+  /** @type {(paused: boolean, heldMs: number) => void} `heldMs` is what the player has taken, and not shown. */
+  setPaused(paused, heldMs) {
+    if (paused && !this.#paused && !this.#start) this.#moveTo(this.positionMs - heldMs);
+    if (paused) [this.#player, this.#advancedAt] = [null, Infinity];
+    this.#paused = paused;
+  }
+
+  close() {
+    clearInterval(this.#timer);
+    this.#loader.close();
+    this.#player = null;
+  }
+
+  get #aheadMs() {
+    return Math.max(0, (this.#segments.at(-1)?.bornMs ?? 0) - this.positionMs);
+  }
+
+  /** @param {number} ms */
+  #moveTo(ms) {
+    this.positionMs = Math.max(ms, this.#segments[0].bornMs);
+  }
+
+  /** @param {number} ms */
+  #keyframeBefore(ms) {
+    return Math.max(0, this.#segments.findLastIndex(({ keyframe, bornMs }) => keyframe && bornMs <= ms));
+  }
+
+  /** @param {Segment} segment */
+  #add(segment) {
+    const last = this.#segments.at(-1);
+    if (!last && !segment.keyframe) return;
+    this.#segments.push({ ...segment, bornMs: Math.max(segment.bornMs, last?.bornMs ?? 0) });
+    if (!this.#start || this.#start.wasShown?.(segment)) return;
+    this.#moveTo(segment.bornMs - (this.#start.backMs ?? 0));
+    this.#start = null;
+    this.#advance();
+  }
+
+  #advance() {
+    const now = uptime();
+    if (now < this.#advancedAt) return;
+    const elapsedMs = Math.min(now - this.#advancedAt, LONGEST_STILL_MS / 2); // A hidden page is woken once a second.
+    this.#advancedAt = now;
+    if (this.#start) return;
+    const neededMs = this.#loader.isDone ? 0 : this.#stalledMs > STALL.afterMs ? STALL.refillMs : 1;
+    this.#stalledMs = this.#aheadMs < neededMs ? this.#stalledMs + elapsedMs : 0;
+    if (this.#stalledMs === 0) this.positionMs += Math.min(elapsedMs, this.#aheadMs);
+    const nextMs = this.#segments.find(({ bornMs }) => bornMs > this.positionMs)?.bornMs ?? 0;
+    if (nextMs - this.positionMs > LONGEST_STILL_MS) this.positionMs = nextMs;
+    this.#feed(now);
+    const spent = this.#segments.splice(0, this.#keyframeBefore(this.positionMs - BEHIND_MS));
+    if (this.#player) this.#player.next -= spent.length;
+  }
+
+  /** @param {number} now */
+  #feed(now) {
+    const player = this.#player;
+    if (!player) return;
+    if (player.next < 0) [player.next, player.fromMs] = [this.#keyframeBefore(this.positionMs), this.positionMs - 2 * TICK_MS];
+    for (; this.#segments[player.next]?.bornMs <= this.positionMs; ++player.next) {
+      const { media, bornMs, rung } = this.#segments[player.next];
+      this.rung = rung;
+      player.controller.enqueue(Object.assign(media.subarray(), { bornAt: now, repeated: bornMs < player.fromMs, audioOnly: rung === AUDIO_RUNG }));
+    }
+  }
+}
