@@ -12,8 +12,6 @@ constexpr Duration kProofOfClimb = 1500ms;
 constexpr Duration kProof = 400ms;
 // Time to find neighbors and six suppliers, and for the playout delay to grow.
 constexpr Duration kLongestApproach = 10s;
-// By so much the births of one switch point's pieces may differ between rungs.
-constexpr Duration kSameBirth = 100ms;
 constexpr double kMostClaim = 0.7;
 
 wire::LaneSet lanes_from(wire::Lane first, std::int64_t count) {

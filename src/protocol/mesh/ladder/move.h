@@ -19,6 +19,9 @@ class Move {
   };
   enum class Progress { kApproaching, kReady, kFailed };
 
+  // By so much the births of one switch point's pieces may differ between rungs.
+  static constexpr Duration kSameBirth = 100ms;
+
   Move(Instant now, std::unique_ptr<Swarm> swarm, SwitchReason reason, Style style);
 
   // Call it once a tick. When it is ready, playback should go over at the next switch point.

@@ -29,6 +29,17 @@ constexpr Duration kRoughPeak = 550ms;
 
 double luck_of(PeerId self) { return Random{static_cast<std::uint64_t>(self)}.unit(); }
 
+// Its serial is a guess until a packet of it comes. Pieces differ in length, so the guess may be too late.
+SegmentId switch_point_in(const Swarm& swarm, Instant born) {
+  const SegmentId guess = swarm.first_keyframe(born);
+  const auto held = swarm.store().from(0);
+  if (held.empty() || held.front().id > guess) return guess;
+  const HeldSegment& oldest = *held.front().segment;
+  if (oldest.born() < born || (oldest.header().keyframe && oldest.born() - born < Move::kSameBirth))
+    return guess;
+  return held.front().id - swarm.store().segments_in(oldest.born() - born + Move::kSameBirth) - 1;
+}
+
 // A Move or a Carrier.
 template <typename Holder>
 void leave(std::optional<Holder>& holder) {
@@ -86,7 +97,7 @@ void Switcher::limit(Instant now, const Swarm& swarm, Situation& situation) cons
   if (&swarm != watched_.get()) return;
   if (move_) move_->limit_old(swarm.store(), situation);
   // With the old rung gone, it fetches a past switch point rather than wait for the next.
-  if (played_ != &swarm.store()) situation.first_wanted = swarm.first_keyframe(rejoins_at_);
+  if (played_ != &swarm.store()) situation.first_wanted = switch_point_in(swarm, rejoins_at_);
 }
 
 Swarm* Switcher::find(Rung rung) const {
@@ -210,7 +221,9 @@ bool Switcher::falls_behind(Instant now, const Playback& playback) const {
 
 void Switcher::jump(Instant now, RungChooser::Choice choice, Playback& playback, Joiner& joiner) {
   MIXCAST_TRACE("rung.jumped", {"rung", choice.rung}, {"reason", name_of(choice.reason)});
-  watch(now, take_swarm(now, choice.rung), joiner)->exchange().leave();
+  const auto old = watch(now, take_swarm(now, choice.rung), joiner);
+  watched_->neighbors().take_servers(now, old->neighbors());
+  old->exchange().leave();
   leave(move_);
   leave(carrier_);
   jumped_for_ = choice.reason;

@@ -124,14 +124,27 @@ void Neighborhood::part(const Neighbor& neighbor) {
   // If our goodbye is lost, it pushes on until its lease ends.
   if (neighbor.ordered_lanes != 0)
     seats_.extend(ticked_, neighbor.id, ticked_ + tuning::kLease + kSeatCooling);
-  say_goodbye(neighbor.id.link, neighbor.path.heard(), rung_);
+  say(wire::Goodbye{}, neighbor.id.link, neighbor.path.heard(), rung_);
   close(neighbor);
 }
 
-void Neighborhood::say_goodbye(LinkId link, Instant stamp, Rung rung) {
-  std::array<std::uint8_t, 64> buffer{};
+// A goodbye would close the link if it came before our first word in this rung. So turn_away() says that
+// later.
+void Neighborhood::take_servers(Instant now, Neighborhood& old) {
+  for (std::size_t i = old.open_.size(); i-- > 0;) {
+    const Neighbor& server = *old.open_[i];
+    if (!is_edge(server.peer) && server.peer != table_->origin) continue;
+    adopt(now, server);
+    if (!by_link_[server.id.link]) continue;
+    say(wire::Status{}, server.id.link, now, old.rung_);
+    old.forget(server);
+  }
+}
+
+void Neighborhood::say(const wire::Message& message, LinkId link, Instant stamp, Rung rung) {
+  std::array<std::uint8_t, kMaxDatagram> buffer{};
   Writer out = begin(stamp, buffer);
-  wire::write(out, wire::Goodbye{});
+  wire::write(out, message);
   const Transmit sealed = links_.seal(link, buffer, out.size(), rung);
   table_->goodbyes.emplace_back(sealed.to, Bytes(buffer.data(), buffer.data() + sealed.size));
 }
@@ -158,7 +171,8 @@ const Neighbor* Neighborhood::receive(Instant now, const Datagram& datagram, wir
   if (!message || (!opened && !by_link_[message->link] && in_other_rung(message->link) == nullptr))
     return nullptr;
   const bool well_formed = wire::parse(message->plaintext, packet);
-  if (message->rung != rung_) turn_away(now, *message, well_formed && is_goodbye(packet));
+  if (!well_formed) packet.messages.clear();
+  if (message->rung != rung_) turn_away(now, *message, packet);
   if (!well_formed) {
     ++table_->malformed;
     return nullptr;
@@ -191,11 +205,13 @@ bool Neighborhood::follow_links(Instant now, const std::optional<LinkMessage>& m
 }
 
 // A host greets a caller in all of its rungs, and a goodbye in one of those could close the new link.
-void Neighborhood::turn_away(Instant now, const LinkMessage& message, bool goodbye) {
+void Neighborhood::turn_away(Instant now, const LinkMessage& message, const wire::Packet& packet) {
   const Entry* entry = by_link_[message.link].get();
   const Neighbor* known = entry != nullptr ? &entry->neighbor : in_other_rung(message.link);
-  if (!goodbye && (known == nullptr || now - known->opened > kCrossing))
-    say_goodbye(message.link, now, message.rung);
+  if (!is_goodbye(packet) && (known == nullptr || now - known->opened > kCrossing))
+    say(wire::Goodbye{}, message.link, now, message.rung);
+  else if (std::ranges::any_of(packet.messages, is_bulk))
+    say(wire::Status{}, message.link, now, message.rung);
   if (known == nullptr) links_.close(message.link);
 }
 

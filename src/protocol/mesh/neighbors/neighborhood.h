@@ -90,6 +90,9 @@ class Neighborhood {
   // Says goodbye, then closes.
   void part(const Neighbor& neighbor);
   void close(const Neighbor& neighbor);
+  // Moves the links to servers, which have every rung, from `old` to this rung, and withdraws the orders
+  // there.
+  void take_servers(Instant now, Neighborhood& old);
   // Parts with the peer, and refuses it for that long. Newcomers from its site get no orders for a while.
   void avoid(Instant now, PeerId peer, Duration span);
   // The origin may be slow or silent, but there is no other to turn to.
@@ -160,8 +163,9 @@ class Neighborhood {
   void enter(Instant now, NeighborId id, const PathHealth& path);
   [[nodiscard]] const Neighbor* in_other_rung(LinkId link) const;
   // For a message about a rung that this host does not carry.
-  void turn_away(Instant now, const LinkMessage& message, bool goodbye);
-  void say_goodbye(LinkId link, Instant stamp, Rung rung);
+  void turn_away(Instant now, const LinkMessage& message, const wire::Packet& packet);
+  // For a link that is leaving that rung, or is not in it.
+  void say(const wire::Message& message, LinkId link, Instant stamp, Rung rung);
   void forget(const Neighbor& neighbor);
   void wake_up(Instant now);
   void note_lost(const Neighbor& neighbor);
