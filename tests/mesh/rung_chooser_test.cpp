@@ -91,13 +91,15 @@ TEST_F(Choosing, ADownlinkWithAShortBufferNeedsAWiderMargin) {
 }
 
 // The most windows in a row that agree, if datagrams come 200 ms late at each of these rates for 200 ms.
-int agreeing_windows(std::initializer_list<double> rates_kbps) {
+int agreeing_windows(std::initializer_list<double> rates_kbps, double loss = 0) {
   DownlinkGauge gauge;
   Instant now{1h};
+  // Losses count only some seconds after a silence.
+  for (const Instant end = now + 4s; loss > 0 && now < end; now += 10ms) gauge.note({now, 1200});
   int most = 0;
   for (const double kbps : rates_kbps) {
     for (const Instant end = now + 200ms; now < end; now += Rate::kbps(kbps).time_for(1200)) {
-      gauge.note({now, 1200, 200ms});
+      gauge.note({now, 1200, 200ms, loss});
       most = std::max(most, gauge.take().value_or(DownlinkGauge::Reading{}).windows);
     }
   }
@@ -107,6 +109,11 @@ int agreeing_windows(std::initializer_list<double> rates_kbps) {
 TEST(DownlinkGauge, TellsANarrowLineFromAnUnevenSender) {
   EXPECT_GE(agreeing_windows({1500, 1450, 1520, 1480, 1500}), 3);
   EXPECT_EQ(agreeing_windows({2600, 950, 2000, 700, 3000}), 1);
+}
+
+TEST(DownlinkGauge, BelievesAQueueThatOverflowsThoughABusyHostReadsItUnevenly) {
+  EXPECT_GE(agreeing_windows({400, 900, 2000, 700, 300}, 0.4), 3);
+  EXPECT_LT(agreeing_windows({400, 900, 2000, 700, 300}, 0.01), 3);
 }
 
 }  // namespace

@@ -37,7 +37,10 @@ void DownlinkGauge::note(const Arrival& arrival) {
   if (full && arrival.at - since_ < (floods ? kWindow / 2 : kWindow)) return;
   // The loss rate stays high for a while after the link has drained, so a window with no queue may read low.
   const bool queues = arrival.queued > kQueue;
-  if (full) read(queues ? Rate::of(bytes_, arrival.at - since_) : peak(), !queues, floods);
+  // Neither a sender nor a window makes both. Such windows need not agree, and on a busy host they do not.
+  const bool overflows = queues && drops;
+  if (full)
+    read(queues ? Rate::of(bytes_, arrival.at - since_) : peak(), !queues, floods || overflows, overflows);
   if (!full && !fresh_) reading_.windows = 0;
   since_ = arrival.at;
   first_queued_ = arrival.queued;
@@ -52,11 +55,11 @@ void DownlinkGauge::note_stray(Instant at, std::size_t bytes) {
   count(at, bytes);
 }
 
-void DownlinkGauge::read(Rate rate, bool drops, bool floods) {
+void DownlinkGauge::read(Rate rate, bool drops, bool floods, bool overflows) {
   const auto [low, high] = std::minmax({rate, reading_.bandwidth});
   const bool agrees = reading_.windows > 0 && high <= low * kAgreement;
   reading_ = {agrees ? Rate{std::midpoint(low.bits_per_second, high.bits_per_second)} : rate,
-              agrees ? reading_.windows + 1 + int{floods} : 1, drops};
+              agrees || (overflows && reading_.windows > 0) ? reading_.windows + 1 + int{floods} : 1, drops};
   fresh_ = true;
 }
 

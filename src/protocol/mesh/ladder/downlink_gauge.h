@@ -41,7 +41,7 @@ class DownlinkGauge {
   [[nodiscard]] Rate peak() const;
 
  private:
-  void read(Rate rate, bool drops, bool floods);
+  void read(Rate rate, bool drops, bool floods, bool overflows);
   void count(Instant at, std::size_t bytes);
 
   std::array<std::int64_t, 7> slots_{};  // Bytes, oldest first.
