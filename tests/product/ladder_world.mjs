@@ -16,6 +16,9 @@ export function piece(first, rung) {
 
 export class LadderEdge extends Edge {
   downlinkKbps = 10_000;
+  /** For so long TCP holds back what comes behind a lost packet. One is lost whenever the line has been full for `flowMs`. */
+  stallMs = 0;
+  flowMs = 0;
   base = 1;
   piece = piece;
   #now = 0;
@@ -29,7 +32,7 @@ export class LadderEdge extends Edge {
     }
     const answer = await super.answer(url, signal);
     const stream = [...this.streams].at(-1);
-    Object.assign(stream, { rung, nextRung: rung, next: Number(first ?? stream.next - (stream.next % PER_PIECE)), queue: Buffer.of() });
+    Object.assign(stream, { rung, nextRung: rung, next: Number(first ?? stream.next - (stream.next % PER_PIECE)), queue: Buffer.of(), held: [], fullMs: 0 });
     return answer;
   }
 
@@ -42,7 +45,10 @@ export class LadderEdge extends Edge {
         frames.push(frame(7, this.piece(stream.next, stream.rung)));
       }
       const [queue, room] = [Buffer.concat([stream.queue, ...frames]), Math.round((this.downlinkKbps * (now - this.#now)) / 8)];
-      if (queue.length && room) stream.body.enqueue(queue.subarray(0, room));
+      if (queue.length && room) stream.held.push(queue.subarray(0, room));
+      stream.fullMs = queue.length > room && RUNGS[stream.rung - 1].kbps > this.downlinkKbps ? stream.fullMs + now - this.#now : 0;
+      const isStalled = stream.fullMs % (this.flowMs + this.stallMs) > this.flowMs;
+      if (!isStalled) for (const bytes of stream.held.splice(0)) stream.body.enqueue(bytes);
       stream.queue = queue.subarray(room);
     }
     this.#now = now;

@@ -45,6 +45,35 @@ for (const phaseMs of [0, 250, 500, 750]) {
   });
 }
 
+for (const [flowMs, stallMs, phaseMs] of [[500, 750, 0], [500, 750, 500], [150, 550, 250], [150, 550, 750], [300, 300, 100]]) {
+  story(`a narrow downlink on which TCP flows for ${flowMs} ms and stalls for ${stallMs}, from ${phaseMs} ms into a second, takes one step down`, async (world, edge) => {
+    world.open("a");
+    await world.run(30_000 + phaseMs);
+    Object.assign(edge, { downlinkKbps: 140, flowMs, stallMs });
+    await world.run(6000);
+    assert.deepEqual(rungsOf(world), ["large", "small"]);
+    assert.equal(edge.requests.length, 2);
+  });
+}
+
+story("a page that has no time for a second try steps down further", async (world, edge) => {
+  world.open("a");
+  await world.run(5000);
+  edge.downlinkKbps = 270;
+  await world.run(5000);
+  assert.deepEqual(rungsOf(world, 500), ["large", "small"]);
+});
+
+story("a failed climb delays only the next try of that rung", async (world, edge) => {
+  world.open("a");
+  await world.run(30_000);
+  for (const [kbps, ms] of [[270, 4000], [10_000, 10_000], [100, 5000], [10_000, 10_000]]) {
+    edge.downlinkKbps = kbps;
+    await world.run(ms);
+  }
+  assert.deepEqual(rungsOf(world), ["large", "medium", "large", "small", "medium"]);
+});
+
 story("on a downlink that stays narrow, the page tries the next rung ever more seldom, and never stalls", async (world, edge) => {
   world.open("a");
   await world.run(30_000);

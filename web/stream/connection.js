@@ -3,11 +3,12 @@
 import { isOverdue } from "../player/gate.js";
 import { uptime } from "../time.js";
 import { Downlink } from "./downlink.js";
+import { EdgeClock } from "./edge_clock.js";
 import { clockMs, FRAME, FrameSplitter, ladderIn, verifiedSegments } from "./format.js";
 
 /**
- * @typedef {{id: number, bornAt: number, keyframe: boolean, rung: number, media: Uint8Array, isEnd?: boolean, audioOnly?: boolean}} Segment
- *   `bornAt` is by uptime(). Without a ladder, `rung` is 0.
+ * @typedef {{id: number, bornAt: number, keyframe: boolean, rung: number, media: Uint8Array, isEnd?: boolean, audioOnly?: boolean, doubtMs?: number}} Segment
+ *   `bornAt` is by uptime(), and may be up to `doubtMs` too late. Without a ladder, `rung` is 0.
  * @typedef {ReturnType<typeof ladderIn>} Ladder
  * @typedef {{reason?: string, retry_ms?: number, edges?: unknown}} Refusal
  * @typedef {{trackers?: unknown, edges?: unknown, delay_ms?: number}} Route
@@ -15,7 +16,6 @@ import { clockMs, FRAME, FrameSplitter, ladderIn, verifiedSegments } from "./for
  * @property {(connection: Connection) => void} onHeard
  * @property {(route: Route) => void} onRoute
  * @property {(ladder: Ladder) => void} onLadder
- * @property {(rung: number, kbps: number) => void} onBandwidth That rung has filled the downlink.
  * @property {(leave: Refusal) => void} onLeave
  * @property {(rung: number, whole: Uint8Array) => void} onSigned A verified segment or piece, as it came.
  * @property {(segment: Segment) => void} onSegment
@@ -44,14 +44,13 @@ export class Connection {
   videoAt = -Infinity;
   /** Of the last segment. */
   rung = 0;
-  /** From uptime() to the event's time. */
-  clockOffset = -Infinity;
+  clock = new EdgeClock();
   /** @type {Refusal | undefined} Why the edge is about to close the stream, once it has said so. */
   leaving;
   /** @type {Promise<Refusal>} Why it has ended: the edge's reason, "absent" for a site without a stream, "forged" or "lost". */
   ended;
+  downlink = new Downlink();
   #abort = new AbortController();
-  #downlink = new Downlink();
   #url;
   #id = ""; // The server's name for a ladder's stream.
   /** @type {Record<string, string>} */
@@ -93,16 +92,15 @@ export class Connection {
     const [body, splitter] = [answer.body.getReader(), new FrameSplitter()];
     if (!answer.ok) return refusalIn(body);
     for (let chunk; (chunk = (await body.read()).value); ) {
-      // The first clock frame of a page that was frozen is old, and would make old video look live.
-      if (this.clockOffset === -Infinity && uptime() - this.openedAt > DEAD_MS) break;
+      // An answer that took this long leaves too much doubt of the time.
+      if (this.clock.doubtMs === Infinity && uptime() - this.openedAt > DEAD_MS) break;
       for (const frame of splitter.push(chunk)) {
         if (frame.type !== FRAME.segment && frame.type !== FRAME.piece) this.#take(frame.type, frame.payload);
         else if (!(await this.#takeSegments(frame))) return { reason: "forged" };
       }
       if (this.leaving?.reason === "ticket") break;
       if (this.heardAt > -Infinity) this.#hear();
-      const kbps = this.#downlink.noteBytes(uptime(), chunk.length);
-      if (kbps !== null) this.#listener.onBandwidth(this.rung, kbps);
+      this.downlink.noteBytes(uptime(), chunk.length);
     }
     return this.leaving ?? { reason: "lost" };
   }
@@ -116,8 +114,7 @@ export class Connection {
   /** @type {(type: number, payload: Uint8Array) => void} */
   #take(type, payload) {
     if (type === FRAME.clock) {
-      this.clockOffset = Math.max(this.clockOffset, clockMs(payload) - uptime());
-      this.#downlink.noteClock(uptime(), clockMs(payload) - this.clockOffset);
+      this.downlink.noteClock(uptime(), this.clock.note(uptime(), clockMs(payload), this.openedAt));
       this.#hear();
     } else if (type === FRAME.route) {
       this.#listener.onRoute(objectIn(payload));
@@ -136,11 +133,10 @@ export class Connection {
     const segments = await verifiedSegments(frame, await this.#verifier);
     for (const segment of segments ?? []) {
       this.#abort.signal.throwIfAborted();
-      this.clockOffset = Math.max(this.clockOffset, segment.bornMs - uptime()); // Nothing comes before its birth.
-      const bornAt = segment.bornMs - this.clockOffset;
-      if (isOverdue(bornAt)) continue;
+      const [bornAt, { doubtMs }] = [this.clock.place(uptime(), segment.bornMs), this.clock];
+      if (isOverdue(bornAt - doubtMs)) continue;
       [this.videoAt, this.rung] = [uptime(), segment.rung];
-      this.#listener.onSegment({ ...segment, bornAt });
+      this.#listener.onSegment({ ...segment, bornAt, doubtMs });
     }
     if (segments) this.#listener.onSigned(segments[0].rung, frame.payload.subarray(segments[0].rung ? 1 : 0));
     return segments !== null;

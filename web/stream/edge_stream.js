@@ -12,7 +12,6 @@ import { verifierFor } from "./verifier.js";
  * @property {() => Record<string, string>} query The options of the next request.
  * @property {(segment: Segment) => void} onSegment
  * @property {import("./connection.js").Listener["onLadder"]} onLadder
- * @property {import("./connection.js").Listener["onBandwidth"]} onBandwidth
  * @property {import("./connection.js").Listener["onSigned"]} onSigned
  * @property {() => void} onChange An edge has refused or failed.
  */
@@ -81,7 +80,7 @@ export class EdgeStream {
       if (!old || edge.connection !== old) continue;
       old.close();
       this.#connect(site, edge);
-      edge.connection.clockOffset = old.clockOffset; // The first new clock frames wait in the old stream's queue.
+      edge.connection.clock = old.clock; // The first new clock frames wait in the old stream's queue.
     }
   }
 
@@ -142,7 +141,6 @@ export class EdgeStream {
       },
       onSigned: this.#owner.onSigned,
       onLadder: this.#owner.onLadder,
-      onBandwidth: this.#owner.onBandwidth,
       onLeave: ({ edges }) => this.add(edges),
       onSegment: (segment) => {
         [edge.failures, this.#noVideoMs] = [0, NO_VIDEO_MS.least];

@@ -47,10 +47,10 @@ export class Feed {
   }
 
   /** @param {Segment} segment */
-  #send({ id, bornAt, media, audioOnly }) {
+  #send({ id, bornAt, media, audioOnly, doubtMs = 0 }) {
     if (!this.#player) return;
     const now = uptime();
     this.#player.hasBegun = true;
-    this.#player.controller.enqueue(Object.assign(media.subarray(), { id, audioOnly, sentMs: now, ageMs: now - bornAt }));
+    this.#player.controller.enqueue(Object.assign(media.subarray(), { id, audioOnly, sentMs: now, ageMs: now - bornAt + doubtMs }));
   }
 }

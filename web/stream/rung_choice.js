@@ -9,7 +9,10 @@ export const AUDIO_RUNG = "audio";
 // The margins are those of src/protocol/mesh/ladder/rung_chooser.cpp.
 const MARGIN = 1.5;
 const MARGIN_TO_STAY = 1.1;
-// Nothing tells that a downlink has widened, so a climb is the probe. Each one that fails doubles the rest before the next.
+// A reading can be wrong. Unless the buffer has time to find that out and to ask again, the margin is doubled.
+const SECOND_TRY_MS = 1000;
+// Nothing tells that a downlink has widened, so a climb is the probe. Each one that fails doubles the rest before the next
+// try of that rung.
 const REST_MS = { least: 8000, most: 64_000 };
 const PROVEN_MS = 20_000;
 
@@ -23,7 +26,7 @@ export class RungChoice {
   #cap = 1; // The highest rung that the downlink may carry.
   #cappedAt = -Infinity;
   #climbedAt = -Infinity;
-  #restMs = REST_MS.least;
+  #failed = { rung: 0, restMs: REST_MS.least };
 
   /** 0 without a ladder. */
   get wanted() {
@@ -39,11 +42,15 @@ export class RungChoice {
     return { rung: "auto", max_height: String(wanted > 1 && wanted === this.#cap ? rung.height : (wish.maxHeight ?? 0)) };
   }
 
-  /** @type {(now: number, rung: number, bandwidthKbps: number) => boolean} Returns whether `rung` is too much for the downlink. */
-  noteBandwidth(now, rung, bandwidthKbps) {
+  /**
+   * Returns whether `rung` is too much for the downlink. Another rung would have `leftMs` to come.
+   * @type {(now: number, rung: number, bandwidthKbps: number, leftMs: number) => boolean}
+   */
+  noteBandwidth(now, rung, bandwidthKbps, leftMs) {
     if (!(bandwidthKbps < MARGIN_TO_STAY * this.rungs[rung - 1]?.kbps)) return false;
-    if (rung >= this.#cap) this.#restMs = now - this.#climbedAt < PROVEN_MS ? Math.min(2 * this.#restMs, REST_MS.most) : REST_MS.least;
-    this.capAt(now, this.#highest(({ kbps }) => MARGIN * kbps <= bandwidthKbps));
+    if (rung >= this.#cap) this.#failed = { rung, restMs: now - this.#climbedAt < PROVEN_MS ? Math.min(2 * this.#failed.restMs, REST_MS.most) : REST_MS.least };
+    const margin = leftMs >= SECOND_TRY_MS ? MARGIN : 2 * MARGIN;
+    this.capAt(now, this.#highest(({ kbps }) => margin * kbps <= bandwidthKbps));
     return true;
   }
 
@@ -54,7 +61,8 @@ export class RungChoice {
 
   /** @type {(now: number, rung: number) => void} Call several times a second, with the rung that arrives. */
   advance(now, rung) {
-    if (this.#cap <= 1 || rung > this.#cap || now - this.#cappedAt < this.#restMs) return;
+    const restMs = this.#cap - 1 === this.#failed.rung ? this.#failed.restMs : REST_MS.least;
+    if (this.#cap <= 1 || rung > this.#cap || now - this.#cappedAt < restMs) return;
     [this.#cap, this.#cappedAt, this.#climbedAt] = [this.#cap - 1, now, now];
   }
 

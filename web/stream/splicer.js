@@ -30,6 +30,7 @@ const LARGE_KEYFRAME_BYTES = 50_000;
 const START_CUSHION_MS = 200;
 const LONGEST_CUSHION_WAIT_MS = 800; // From the first part of the keyframe.
 const OLDEST_MS = 5300;
+const HARMLESS_DOUBT_MS = 500; // The most delay and the oldest age leave room for so much.
 const GAP_WAIT_MS = 1000; // For an edge to bring what lies before the mesh's first segment.
 const SAME_MOMENT_MS = 15;
 const LONGEST_SILENCE_MS = 1100; // A segment holds at most 1 s.
@@ -41,6 +42,9 @@ const LADDER_DELAY_MS = 2700;
 
 /** @type {(value: number, least: number, most: number) => number} */
 const clamp = (value, least, most) => Math.max(least, Math.min(value, most));
+
+/** @param {Segment} segment */
+const excessDoubtMs = ({ doubtMs = 0 }) => Math.max(doubtMs - HARMLESS_DOUBT_MS, 0);
 
 export class Splicer {
   feed = new Feed();
@@ -94,9 +98,14 @@ export class Splicer {
     return newest && uptime() - newest.bornAt < OLDEST_MS ? { id: newest.id + 1, rung: newest.rung } : null;
   }
 
+  /** How long it is until the keyframe that cut() would return is played. */
+  get msUntilCut() {
+    return (this.#cutPoint?.pacedFrom ?? -Infinity) + this.delayMs - uptime();
+  }
+
   /** Makes room for another rung: forgets what an edge has brought from its newest unplayed keyframe on. Returns that one's number. */
   cut() {
-    const id = this.#queue.filter(({ keyframe, mesh }) => keyframe && !mesh).at(-1)?.id;
+    const id = this.#cutPoint?.id;
     if (id !== undefined) this.#queue = this.#queue.filter((each) => each.id < id || each.mesh);
     return id;
   }
@@ -122,6 +131,10 @@ export class Splicer {
     clearTimeout(this.#timer);
     this.#queue = [];
     this.feed.break();
+  }
+
+  get #cutPoint() {
+    return this.#queue.filter(({ keyframe, mesh }) => keyframe && !mesh).at(-1);
   }
 
   get #meshFlows() {
@@ -166,7 +179,7 @@ export class Splicer {
 
   /** @type {(now: number, next: Queued) => boolean} After a takeover, an edge may bring moments that have been shown. */
   #isPlayable(now, next) {
-    if (now - next.bornAt > OLDEST_MS) return false;
+    if (now - next.bornAt > OLDEST_MS - excessDoubtMs(next)) return false;
     if (next.isEnd) return this.#last !== undefined;
     return this.#goesOn(next) || (next.keyframe && next.pacedFrom > (this.#last?.pacedFrom ?? -Infinity) && !this.#skips.shown.has(next));
   }
@@ -199,7 +212,7 @@ export class Splicer {
     this.following = Boolean(segment.mesh) && (this.following || hasMet || !goesOn);
     // A segment that came late has stopped the picture, and the delay has grown by as much.
     const delayMs = this.following || !this.#last ? ageMs : Math.max(this.delayMs, segment.cameAt - segment.pacedFrom);
-    this.delayMs = Math.min(delayMs + clamp(this.#targetMs - delayMs, -glideMs, glideMs), MOST_DELAY_MS);
+    this.delayMs = Math.min(delayMs + clamp(this.#targetMs - delayMs, -glideMs, glideMs), MOST_DELAY_MS - excessDoubtMs(segment));
     [this.#last, this.#playedAt] = [segment, now];
     if (resumes) this.#beganAt = now;
     if (resumes || this.ended) queueMicrotask(this.#onChange);

@@ -68,10 +68,6 @@ export class Supply {
       },
       onSigned: (rung, whole) => this.#peer?.takeWhole(rung, whole),
       onLadder: ({ rungs, base }) => Object.assign(this.#choice, { rungs, base }),
-      onBandwidth: (rung, kbps) => {
-        if (this.#choice.noteBandwidth(uptime(), rung, uptime() < this.#sharesLineUntil ? LOADING.flows * kbps : kbps)) this.#overfills = true;
-        this.#steerRung();
-      },
       onChange,
     });
     this.#stream.add(edges);
@@ -179,7 +175,10 @@ export class Supply {
   #steerRung() {
     const { connection } = this.#stream;
     if (!connection?.rung) return;
-    this.#choice.advance(uptime(), connection.rung);
+    const now = uptime();
+    const [kbps, flows] = [connection.downlink.kbps(now), now < this.#sharesLineUntil ? LOADING.flows : 1];
+    if (kbps !== null && this.#choice.noteBandwidth(now, connection.rung, flows * kbps, this.#splicer.msUntilCut)) this.#overfills = true;
+    this.#choice.advance(now, connection.rung);
     const { wanted, options } = this.#choice;
     this.#overfills &&= wanted > connection.rung;
     if (!wanted || wanted === connection.rung) return;

@@ -14,6 +14,7 @@ using stream::FrameType;
 constexpr Duration kNextEdge = 300ms;
 constexpr Duration kSuspect = 600ms;
 constexpr Duration kDead = 4000ms;
+constexpr Duration kOverdue = 5950ms;
 constexpr Duration kLeastNoVideo = 4000ms;
 constexpr Duration kMostNoVideo = 64'000ms;
 constexpr Duration kLeastRetry = 250ms;
@@ -34,7 +35,7 @@ void EdgeStream::open(Instant now, int edges_at_once) {
 
 void EdgeStream::reconnect(Instant now) {
   Edge& edge = *std::ranges::find_if(edges_, &Edge::is_heard);
-  const Duration clock = edge.connection->clock;
+  const Clock clock = edge.connection->clock;
   hang_up(edge);
   connect(now, edge);
   edge.connection->clock = clock;
@@ -111,17 +112,17 @@ bool EdgeStream::handle_message(Instant now, Edge& edge, ByteView message) {
   if (type == Message::kHead && message.size() > 3) handle_json(*edge.connection, message.subspan(3));
   if (type != Message::kChunk) return type == Message::kHead;
   if (edge.connection->heard < edge.connection->opened && now - edge.connection->opened > kDead) return false;
-  const auto bandwidth = edge.connection->downlink.note_bytes(now, Reader{message.subspan(1)}.u16());
+  edge.connection->downlink.note_bytes(now, Reader{message.subspan(1)}.u16());
   if (message.size() > 3) handle_frame(now, edge, message.subspan(3));
   edge.connection->heard = now;
   edge.failed = false;
   if (is_useful(now, *edge.connection)) keep_only(now, &edge);
-  if (bandwidth) owner_.handle_bandwidth(now, edge.connection->rung, *bandwidth);
   return true;
 }
 
 void EdgeStream::handle_frame(Instant now, Edge& edge, ByteView frame) {
   Connection& connection = *edge.connection;
+  Clock& clock = connection.clock;
   const FrameType type{frame[0]};
   Reader in{frame.subspan(4)};
   connection.leaving = connection.leaving || type == FrameType::kLeave;
@@ -129,21 +130,22 @@ void EdgeStream::handle_frame(Instant now, Edge& edge, ByteView frame) {
   if (type == FrameType::kLadder) handle_ladder(connection, frame.subspan(4));
   if (type == FrameType::kClock) {
     const Duration time{in.u64()};
-    connection.clock = std::max(connection.clock, time - now.time_since_epoch());
-    connection.downlink.note_clock(now, Instant{time - connection.clock});
+    clock = {std::max(clock.least, time - now.time_since_epoch()),
+             std::min(clock.most, time - connection.opened.time_since_epoch())};
+    connection.downlink.note_clock(now, Instant{time - clock.least});
   }
   if (type != FrameType::kSegment && type != FrameType::kPiece) return;
   const Rung rung = type == FrameType::kPiece ? in.u8() : kWholeStream;
   const auto body = Body::read(channel_.in(rung), in);
   MIXCAST_CHECK(body.has_value());
   const Duration born = body->born().time_since_epoch() - now.time_since_epoch();
-  connection.clock = std::max(connection.clock, born);
-  if (connection.clock - born > kMaxDelay) return;
+  clock.least = std::max(clock.least, born);
+  if (clock.most - born > kOverdue) return;
   connection.video = now;
   connection.rung = rung;
   edge.failures = 0;
   no_video_ = kLeastNoVideo;
-  owner_.handle_video(now, *body, connection.clock - born);
+  owner_.handle_video(now, *body, clock.least - born, clock.most - clock.least);
 }
 
 // A route, a leave or a refusal.

@@ -17,10 +17,9 @@ class EdgeStream {
     virtual ~Owner() = default;
     // The options of the next request.
     [[nodiscard]] virtual std::string query(Instant now) const = 0;
-    virtual void handle_video(Instant now, const Body& body, Duration age) = 0;
+    // It may be up to `doubt` older.
+    virtual void handle_video(Instant now, const Body& body, Duration age, Duration doubt) = 0;
     virtual void handle_ladder(std::vector<RungChoice::Offer> rungs, Rung base) = 0;
-    // That rung has filled the downlink.
-    virtual void handle_bandwidth(Instant now, Rung rung, Rate bandwidth) = 0;
   };
 
   // `edges` are in the order in which they are tried.
@@ -42,12 +41,21 @@ class EdgeStream {
   [[nodiscard]] bool connected() const { return heard() != edges_.end(); }
   // Of the last segment on that connection.
   [[nodiscard]] Rung rung() const { return connected() ? heard()->connection->rung : kWholeStream; }
+  // None unless that connection fills the downlink.
+  [[nodiscard]] std::optional<Rate> bandwidth(Instant now) const {
+    return connected() ? heard()->connection->downlink.bandwidth(now) : std::nullopt;
+  }
   // Whether every edge has refused or failed.
   [[nodiscard]] bool refused() const;
   [[nodiscard]] const std::vector<Address>& trackers() const { return trackers_; }
   [[nodiscard]] Duration fixed_delay() const { return fixed_delay_; }
 
  private:
+  // web/stream/edge_clock.js, without drift: bounds of the offset from our clock to the event's.
+  struct Clock {
+    Duration least = Duration::min();
+    Duration most = Duration::max();
+  };
   struct Connection {
     Client::Request request = 0;
     Instant opened;
@@ -56,7 +64,7 @@ class EdgeStream {
     Instant video = kLongAgo;
     bool leaving = false;
     Duration retry{};
-    Duration clock = Duration::min();  // From our clock to the event's.
+    Clock clock;
     Downlink downlink;
     Rung rung = kWholeStream;
     std::string name;

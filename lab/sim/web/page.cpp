@@ -122,15 +122,7 @@ std::string Page::position(Instant now) const {
   return fmt::format("{}={}&{}", rung != kWholeStream ? "switch" : "from", id, choice_.options());
 }
 
-void Page::handle_bandwidth(Instant now, Rung rung, Rate bandwidth) {
-  MIXCAST_TRACE("page.downlink_full", {"kbps", bandwidth});
-  overfills_ =
-      choice_.note_bandwidth(now, rung, now < shares_line_until_ ? bandwidth * kLoadingFlows : bandwidth) ||
-      overfills_;
-  steer_rung(now);
-}
-
-void Page::handle_video(Instant now, const Body& body, Duration age) {
+void Page::handle_video(Instant now, const Body& body, Duration age, Duration doubt) {
   if (backing_) backing_->take(now, body.rung(), body.whole());
   if (body.header().size == 0) return;
   splicer_.set_fixed_delay(stream_.fixed_delay());
@@ -142,7 +134,7 @@ void Page::handle_video(Instant now, const Body& body, Duration age) {
     auto& played = std::get<Played>(version);
     events_.emplace_back(
         Decoded{.segment = played.segment.id, .flight = played.age, .age = played.age, .rung = played.rung});
-    splicer_.from_edge(now, std::move(played));
+    splicer_.from_edge(now, std::move(played), doubt);
   }
 }
 
@@ -217,6 +209,11 @@ void Page::steer(Instant now) {
 
 void Page::steer_rung(Instant now) {
   if (stream_.rung() == kWholeStream) return;
+  if (const auto bandwidth = stream_.bandwidth(now)) {
+    MIXCAST_TRACE("page.downlink_full", {"kbps", *bandwidth});
+    const Rate whole = *bandwidth * (now < shares_line_until_ ? kLoadingFlows : 1);
+    overfills_ = choice_.note_bandwidth(now, stream_.rung(), whole, splicer_.until_cut(now)) || overfills_;
+  }
   choice_.advance(now, stream_.rung());
   const Rung wanted = choice_.wanted();
   overfills_ = overfills_ && wanted > stream_.rung();

@@ -32,11 +32,10 @@ class Page final : public Node, private EdgeStream::Owner {
 
  private:
   [[nodiscard]] std::string query(Instant now) const override;
-  void handle_video(Instant now, const Body& body, Duration age) override;
+  void handle_video(Instant now, const Body& body, Duration age, Duration doubt) override;
   void handle_ladder(std::vector<RungChoice::Offer> rungs, Rung base) override {
     choice_.set_ladder(std::move(rungs), base);
   }
-  void handle_bandwidth(Instant now, Rung rung, Rate bandwidth) override;
 
   void load(Instant now);
   void start_viewer(Instant now);

@@ -9,11 +9,13 @@ namespace {
 constexpr Duration kClockPeriod = 250ms;
 constexpr Duration kQueueBegins = 80ms;
 constexpr Duration kQueueCounts = 200ms;
-constexpr Duration kOutage = 500ms;
-constexpr Duration kMeasure = 300ms;
+constexpr Duration kLeastSpan = 250ms;
+constexpr Duration kMostSpan = 2000ms;
+constexpr Duration kBurst = 50ms;
 
 constexpr double kMargin = 1.5;
 constexpr double kMarginToStay = 1.1;
+constexpr Duration kSecondTry = 1000ms;
 constexpr Duration kLeastRest = 8s;
 constexpr Duration kMostRest = 64s;
 constexpr Duration kProven = 20s;
@@ -25,17 +27,27 @@ void Downlink::note_clock(Instant now, Instant sent) {
   queued_ = now - sent;
 }
 
-std::optional<Rate> Downlink::note_bytes(Instant now, std::int64_t bytes) {
-  const Duration queued = clock_sent_ ? std::max(queued_, now - *clock_sent_ - kClockPeriod) : 0ms;
-  const bool is_full = queued > kQueueBegins;
-  if (now - std::exchange(heard_, now) >= kOutage || !is_full || !counting_since_) {
-    counting_since_ = is_full ? std::optional{now} : std::nullopt;
+void Downlink::note_bytes(Instant now, std::int64_t bytes) {
+  const bool is_full = queued(now) > kQueueBegins;
+  if (!is_full || !counting_since_) {
+    counting_since_ = is_full ? std::optional{now + kBurst} : std::nullopt;
     bytes_ = 0;
-    return std::nullopt;
   }
+  if (!counting_since_ || now <= *counting_since_) return;
   bytes_ += bytes;
-  if (now - *counting_since_ < kMeasure || queued < kQueueCounts) return std::nullopt;
-  return Rate::of(std::exchange(bytes_, 0), now - *std::exchange(counting_since_, now));
+  if (now - *counting_since_ <= kMostSpan) return;
+  *counting_since_ += (now - *counting_since_) / 2;
+  bytes_ /= 2;
+}
+
+std::optional<Rate> Downlink::bandwidth(Instant now) const {
+  if (!counting_since_ || now - *counting_since_ < kLeastSpan || queued(now) < kQueueCounts)
+    return std::nullopt;
+  return Rate::of(bytes_, now - *counting_since_);
+}
+
+Duration Downlink::queued(Instant now) const {
+  return clock_sent_ ? std::max(queued_, now - *clock_sent_ - kClockPeriod) : 0ms;
 }
 
 Rung RungChoice::highest(const auto& fits) const {
@@ -53,11 +65,14 @@ void RungChoice::set_ladder(std::vector<Offer> rungs, Rung base) {
   base_ = base;
 }
 
-bool RungChoice::note_bandwidth(Instant now, Rung rung, Rate bandwidth) {
+bool RungChoice::note_bandwidth(Instant now, Rung rung, Rate bandwidth, Duration left) {
   if (find(rung) == nullptr || bandwidth >= find(rung)->rate * kMarginToStay) return false;
-  if (rung >= cap_)
+  if (rung >= cap_) {
+    failed_ = rung;
     rest_ = now - climbed_ < kProven ? std::min(2 * rest_.value_or(kLeastRest), kMostRest) : kLeastRest;
-  cap_at(now, highest([&](Rung each) { return find(each)->rate * kMargin <= bandwidth; }));
+  }
+  const double margin = left >= kSecondTry ? kMargin : 2 * kMargin;
+  cap_at(now, highest([&](Rung each) { return find(each)->rate * margin <= bandwidth; }));
   return true;
 }
 
@@ -67,7 +82,8 @@ void RungChoice::cap_at(Instant now, Rung rung) {
 }
 
 void RungChoice::advance(Instant now, Rung rung) {
-  if (cap_ <= kTopRung || rung > cap_ || now - capped_ < rest_.value_or(kLeastRest)) return;
+  const Duration rest = cap_ - 1 == failed_ ? rest_.value_or(kLeastRest) : kLeastRest;
+  if (cap_ <= kTopRung || rung > cap_ || now - capped_ < rest) return;
   cap_at(now, cap_ - 1);
   climbed_ = now;
 }

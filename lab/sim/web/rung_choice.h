@@ -13,13 +13,15 @@ namespace mixcast::lab::web {
 class Downlink {
  public:
   void note_clock(Instant now, Instant sent);
-  // Tells the bandwidth when a measurement ends.
-  std::optional<Rate> note_bytes(Instant now, std::int64_t bytes);
+  void note_bytes(Instant now, std::int64_t bytes);
+  // None unless the line is full.
+  [[nodiscard]] std::optional<Rate> bandwidth(Instant now) const;
 
  private:
+  [[nodiscard]] Duration queued(Instant now) const;
+
   std::optional<Instant> clock_sent_;
   Duration queued_{};
-  Instant heard_ = kLongAgo;
   std::optional<Instant> counting_since_;
   std::int64_t bytes_ = 0;
 };
@@ -37,8 +39,8 @@ class RungChoice {
   explicit RungChoice(int max_height) : max_height_(max_height) {}
 
   void set_ladder(std::vector<Offer> rungs, Rung base);
-  // Whether `rung` is too much for the downlink.
-  bool note_bandwidth(Instant now, Rung rung, Rate bandwidth);
+  // Whether `rung` is too much for the downlink. Another rung would have `left` to come.
+  bool note_bandwidth(Instant now, Rung rung, Rate bandwidth, Duration left);
   void cap_at(Instant now, Rung rung);
   // With the rung that arrives.
   void advance(Instant now, Rung rung);
@@ -58,7 +60,8 @@ class RungChoice {
   Rung cap_ = kTopRung;
   Instant capped_ = kLongAgo;
   Instant climbed_ = kLongAgo;
-  std::optional<Duration> rest_;
+  Rung failed_ = kWholeStream;
+  std::optional<Duration> rest_;  // Before the next try of that rung.
 };
 
 }  // namespace mixcast::lab::web

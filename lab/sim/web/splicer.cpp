@@ -15,6 +15,7 @@ constexpr Duration kMostDelay = 5000ms;
 constexpr Duration kStreamDelay = 1200ms;
 constexpr Duration kFarBehind = 1000ms;
 constexpr Duration kOldest = 5300ms;
+constexpr Duration kHarmlessDoubt = 500ms;
 constexpr Duration kGapWait = 1000ms;
 constexpr Duration kSameMoment = 15ms;
 constexpr Duration kLongestSilence = 1100ms;
@@ -27,12 +28,15 @@ constexpr Duration kLadderDelay = 2700ms;
 
 }  // namespace
 
-void Splicer::from_edge(Instant now, Played played) {
+void Splicer::from_edge(Instant now, Played played, Duration doubt) {
   const Instant born = now - played.age;
   edge_clock_ = played.segment.born.time_since_epoch() - born.time_since_epoch();
   edge_id_ = played.segment.id;
   edge_came_ = now;
-  add(now, {.played = std::move(played), .born = born, .came = now});
+  add(now, {.played = std::move(played),
+            .born = born,
+            .came = now,
+            .excess_doubt = std::max<Duration>(doubt - kHarmlessDoubt, 0ms)});
 }
 
 void Splicer::from_mesh(Instant now, Played played, std::optional<SegmentId> follows) {
@@ -60,11 +64,21 @@ void Splicer::advance(Instant now) {
   }
 }
 
-std::optional<SegmentId> Splicer::cut() {
-  std::optional<SegmentId> id;
-  for (const auto& [key, each] : queue_) {
-    if (each.played.segment.keyframe && !each.from_mesh) id = each.id();
+const Splicer::Queued* Splicer::cut_point() const {
+  for (auto each = queue_.rbegin(); each != queue_.rend(); ++each) {
+    if (each->second.played.segment.keyframe && !each->second.from_mesh) return &each->second;
   }
+  return nullptr;
+}
+
+Duration Splicer::until_cut(Instant now) const {
+  const Queued* point = cut_point();
+  return point != nullptr ? point->born + delay_ - now : 0ms;
+}
+
+std::optional<SegmentId> Splicer::cut() {
+  const Queued* point = cut_point();
+  const auto id = point != nullptr ? std::optional{point->id()} : std::nullopt;
   std::erase_if(queue_,
                 [&](const auto& each) { return id && each.second.id() >= *id && !each.second.from_mesh; });
   return id;
@@ -117,7 +131,7 @@ bool Splicer::goes_on(const Queued& next) const {
 
 // The player drops what is too old, wherever it comes from.
 bool Splicer::is_playable(Instant now, const Queued& next) const {
-  if (now - next.born > (next.from_mesh ? kMaxDelay : kOldest)) return false;
+  if (now - next.born > (next.from_mesh ? kMaxDelay : kOldest - next.excess_doubt)) return false;
   return next.from_mesh || goes_on(next) ||
          (next.played.segment.keyframe && (!last_ || next.born > last_->born));
 }
@@ -153,7 +167,8 @@ void Splicer::play(Instant now, Queued segment) {
                   {"age_ms", segment.played.age});
   const Duration delay =
       follows || !last_ ? segment.played.age : std::max(delay_, segment.came - segment.born);
-  delay_ = std::min(delay + std::clamp(target(now) - delay, -glide, glide), kMostDelay);
+  delay_ =
+      std::min(delay + std::clamp(target(now) - delay, -glide, glide), kMostDelay - segment.excess_doubt);
   if (!playing(now)) began_ = now;
   played_at_ = now;
   has_picture_ = segment.played.segment.keyframe || (has_picture_ && goes_on(segment));

@@ -13,13 +13,15 @@ class Splicer {
   explicit Splicer(std::deque<ViewerEvent>& events) : events_(events) {}
 
   void set_fixed_delay(Duration delay) { fixed_delay_ = delay; }
-  // Its age is by the edge's clock.
-  void from_edge(Instant now, Played played);
+  // Its age is by the edge's clock, and may be up to `doubt` more.
+  void from_edge(Instant now, Played played, Duration doubt);
   // `follows` is the number before it, unless the viewer had a break.
   void from_mesh(Instant now, Played played, std::optional<SegmentId> follows);
   void advance(Instant now);
   // Forgets what an edge has brought from its newest unplayed keyframe on, and tells that one's number.
   std::optional<SegmentId> cut();
+  // How long it is until that keyframe is played.
+  [[nodiscard]] Duration until_cut(Instant now) const;
 
   [[nodiscard]] Instant next_due() const { return next_due_; }
   [[nodiscard]] bool playing(Instant now) const;
@@ -33,6 +35,7 @@ class Splicer {
     Played played;
     Instant born;
     Instant came;
+    Duration excess_doubt{};
     bool from_mesh = false;
     std::optional<SegmentId> follows;
 
@@ -40,6 +43,7 @@ class Splicer {
   };
 
   void add(Instant now, Queued segment);
+  [[nodiscard]] const Queued* cut_point() const;
   [[nodiscard]] bool mesh_flows(Instant now) const;
   [[nodiscard]] Duration target(Instant now) const;
   [[nodiscard]] bool goes_on(const Queued& next) const;
