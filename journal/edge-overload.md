@@ -11,7 +11,7 @@
 
 Refused clients came back every second, and their TLS handshakes took the thread. The three changes were measured only together.
 
-## Phones by data channel: not solved
+## Phones by data channel
 
 | | Offered | Began | Played on |
 | --- | --- | --- | --- |
@@ -24,4 +24,30 @@ Refused clients came back every second, and their TLS handshakes took the thread
 The first row was no overload. Above 11.2 Gbit/s a packet's time rounded to zero, which means no uplink, so nobody ordered repairs.
 
 One core carried about 125 phones. Those whom the shard turned away were served by the feeder, on the same core and with no admission by CPU. That was taken for the cause, and the last row shows that it was not the only one.
-The shard still admits up to twice what it carries. A guess, not traced: once lanes are evicted, members that cost nothing lower the mean cost, and room appears again.
+
+The next guess was that evicted members lower the mean cost. The edge's metrics, read each second, showed two other causes:
+
+- **Joiners had no lanes for up to 5 s**, and were counted for 1.5 s. At 181 members the shard pushed 165 streams.
+- **Admission was a ratchet.** The thread's load wandered between 0.64 and 0.74 with the same viewers. Each lull let a few in, and nobody left when it ended.
+
+`CpuBudget` now prices a pushed stream and not a member, takes the higher of the last second's price and the last ten's, and holds a place for each joiner until it is served.
+Orphans pass the tracker without room, so from 80% on the relay offers lanes only to those who have some. These were measured only together, at load 30:
+
+| | Offered | Clients' cores | Began | Played on | The edge's core |
+| --- | --- | --- | --- | --- | --- |
+| Before | 240 | 2 | 198 | 169 | 0.88 |
+| After | 360 | 2 | 219 | 0; all played about 78% | 0.79 |
+| After | 400 | 7 | 184; 188 | 184; 187 | 0.72; 0.78 |
+
+In the second row the clients used 1.55 of their two cores. Starved clients order repairs and so load the edge, which may explain some of the older rows too.
+
+## A full line
+
+Simulated: two edges of 80 Mbit/s, one quality, and 100 viewers who upload nothing, of whom about 55 fit. 40 are behind a symmetric NAT, and 20 have no UDP.
+
+| Change, each on top of the last | Runs that broke promise 3 | Why the rest did |
+| --- | --- | --- |
+| None | 12 of 12 | A newcomer's HTTP stream displaced a loan. Its borrower had no lower rung, and was refused by HTTP |
+| Loans in the lowest rung are committed | 3 of 4 | The meter of HTTP lagged a second behind the crowd, so lanes overfilled the line |
+| Open streams count at once | 6 of 8 | A joiner whom HTTP had refused got a backlog by repairs, played it, and found no lane |
+| No backlog without room for lanes | 1 of 8, and 2 of 12 fresh seeds, with one viewer each | Not traced |

@@ -74,6 +74,7 @@ class EdgeHost {
     for (ShardThread& shard : shards_) survey_.shards.push_back(shard.status());
     if (site_) {
       survey_.http_viewers = site_->stats().viewers;
+      survey_.http_booked = site_->stats().rate;
       survey_.http_bytes = site_->load().bytes_sent;
       survey_.http_busy = site_->load().busy;
     }

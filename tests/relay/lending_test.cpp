@@ -76,5 +76,13 @@ TEST_F(LendingTest, StreamsDisplaceLoansButNeitherRootsNorCaptives) {
   EXPECT_EQ(lending_.allowance(2, loads_), 22);
 }
 
+TEST_F(LendingTest, StreamsDoNotDisplaceBorrowersWhoCannotStepDown) {
+  loads_[3].loans = 40;
+  update(0, 60'000);
+
+  EXPECT_EQ(lending_.allowance(3, loads_), 40);
+  EXPECT_EQ(lending_.committed(), Rate::kbps(40'000));
+}
+
 }  // namespace
 }  // namespace mixcast

@@ -134,6 +134,7 @@ StreamSite::Stats StreamSite::stats(Instant now) const {
   for (const auto& [id, client] : clients_) {
     const bool stays = client.confined || now - client.opened >= kJoining;
     stats.viewers += !client.tracked && stays;
+    stats.rate.bits_per_second += rungs_.cost(client.rung).bits_per_second;
     if (stays) stats.lasting_rate.bits_per_second += rungs_.cost(client.rung).bits_per_second;
   }
   return stats;

@@ -29,6 +29,7 @@ class StreamSite {
     std::uint64_t bytes_sent = 0;
     std::uint64_t refusals = 0;           // For lack of room.
     std::uint64_t confined_refusals = 0;  // Of those, to clients that cannot reach the mesh.
+    Rate rate;                            // What the streams will take from now on.
     Rate lasting_rate;                    // Of all but joiners.
   };
 

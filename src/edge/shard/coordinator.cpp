@@ -41,12 +41,13 @@ Coordinator::Plan Coordinator::update(Instant now, const Survey& survey) {
   double uncommitted = most;
   for (const ShardStatus& shard : survey.shards) uncommitted -= shard.stats.committed.to_kbps();
   const double beside_udp =
-      std::max(most - udp_.kbps, std::min(config_.uplink.to_kbps() * kStreamsShare, uncommitted));
+      std::min(std::max(most - udp_.kbps, config_.uplink.to_kbps() * kStreamsShare), uncommitted);
   const double by_cpu =
       survey.http_busy > Shard::kMostBusy / 4 ? http_.kbps * Shard::kMostBusy / survey.http_busy : beside_udp;
   Plan plan{.conditions = {.event = event,
                            .wall_clock = survey.wall_clock,
-                           .streams = Rate::kbps(http_.kbps / config_.shards),
+                           .streams = Rate::kbps(std::max(http_.kbps, survey.http_booked.to_kbps()) /
+                                                 config_.shards),
                            .stream_viewers = 1.0 * survey.http_viewers / config_.shards,
                            .elsewhere = registration_.neighboring_shards(),
                            .edge_list = registration_.edge_list()},

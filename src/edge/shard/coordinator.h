@@ -38,6 +38,7 @@ class Coordinator {
     int http_viewers = 0;
     std::uint64_t http_bytes = 0;
     double http_busy = 0;
+    Rate http_booked;  // By the open streams. What is measured lags a second behind a crowd.
   };
   struct Plan {
     ShardConditions conditions;  // For each shard.

@@ -51,7 +51,9 @@ void Lending::update(Instant now, const Level& level, const Line& line, const Lo
     if (loads[lent_].captives > 0) changed_ = now;
     lent_ = fitting;
   }
-  committed_ = Rate::kbps(roots_kbps + (dependents - line.stream_viewers) * loads[lent_].stream.to_kbps());
+  lowest_ = lowest;
+  committed_ = Rate::kbps(roots_kbps + (dependents - line.stream_viewers) * loads[lent_].stream.to_kbps() +
+                          loads[lowest].loans * loads[lowest].stream.to_kbps());
   credit_ = Rate::kbps(std::max(left_at(lent_, kLasting), 0.0));
   loans_ = Rate::kbps(loans_kbps);
   // In the lowest rung, a borrower cannot step down.
@@ -59,7 +61,9 @@ void Lending::update(Instant now, const Level& level, const Line& line, const Lo
 }
 
 double Lending::allowance(Rung rung, const Loads& loads) const {
-  const double free = free_kbps(tuning::kUrgentBookable, loads);
+  double free = free_kbps(tuning::kUrgentBookable, loads);
+  // A borrower who cannot step down does not give way to HTTP streams.
+  if (rung == lowest_ && free < 0) free = std::min(free + line_.streams.to_kbps(), 0.0);
   const Load& own = loads[rung];
   return own.roots + own.captives + std::max(own.loans + free / own.stream.to_kbps(), 0.0);
 }

@@ -32,7 +32,7 @@ class Lending {
   void update(Instant now, const Level& level, const Line& line, const Loads& loads);
 
   [[nodiscard]] Rung lent_rung() const { return lent_; }
-  // What roots and captive viewers take.
+  // What roots, captive viewers and borrowers of the lowest rung take.
   [[nodiscard]] Rate committed() const { return committed_; }
   // What can be lent for good.
   [[nodiscard]] Rate credit() const { return credit_; }
@@ -51,6 +51,7 @@ class Lending {
 
   Line line_;
   Rung lent_ = kWholeStream;
+  Rung lowest_ = kWholeStream;
   Instant needed_ = kLongAgo;  // When no higher rung last fitted.
   Instant changed_ = kLongAgo;
   Rate committed_;

@@ -3,11 +3,9 @@
 namespace mixcast {
 namespace {
 
-// Of a core, for a browser that takes all lanes. It stands in for a measurement while there are few.
-constexpr double kUsualCost = 0.004;
-constexpr double kFewViewers = 20;
-// Until then, a joiner does not show in what is measured.
-constexpr Duration kSettling = 1500ms;
+// Orphans are admitted without room, and members may turn to the edge at any time. From here on, neither gets
+// its lanes.
+constexpr double kBusyAtLastLane = 0.8;
 
 }  // namespace
 
@@ -31,7 +29,11 @@ void Shard::update(Instant now, const ShardConditions& conditions) {
     steer(now, conditions.event->level);
   }
   tracker_.set_edge_list(conditions.edge_list);
-  tracker_.set_room(leave_at_ == kNever ? room(now, conditions) : 0, conditions.elsewhere);
+  const AudienceSummary audience = tracker_.audience();
+  cpu_.update(now, {conditions.busy, 1.0 * relay_.booked_lanes() / wire::kLanes, tracker_.stats().joins,
+                    audience.viewers - audience.receiving});
+  relay_.set_takes_receivers(cpu_.room(kBusyAtLastLane) > 0);
+  tracker_.set_room(leave_at_ == kNever ? room() : 0, conditions.elsewhere);
 }
 
 // The origin's level tells which rungs there are. Who may have them depends on this shard's own audience.
@@ -107,20 +109,9 @@ ShardStats Shard::stats() const {
 }
 
 // Each joiner may need all its lanes from here.
-int Shard::room(Instant now, const ShardConditions& conditions) {
-  const ShardStats stats = this->stats();
-  // `busy` lags behind a growing audience. Divided by the present one, it would make each viewer look cheap.
-  const Duration elapsed = joins_.empty() ? kSettling : std::min(now - joins_.back().first, kSettling);
-  measured_viewers_ +=
-      (stats.audience.viewers - measured_viewers_) * to_seconds(elapsed) / to_seconds(kSettling);
-  joins_.emplace_back(now, stats.tracker.joins);
-  while (now - joins_.front().first > kSettling) joins_.pop_front();
-  const auto settling = static_cast<double>(stats.tracker.joins - joins_.front().second);
-
-  const double cost = (conditions.busy + kUsualCost * kFewViewers) / (measured_viewers_ + kFewViewers);
-  const double by_cpu = (kMostBusy - conditions.busy) / cost;
-  return std::clamp(static_cast<int>(std::min(by_cpu, relay_.lending().room()) - settling), 0,
-                    std::max(max_viewers_ - stats.audience.viewers, 0));
+int Shard::room() const {
+  const double streams = std::min(cpu_.room(kMostBusy), relay_.lending().room()) - cpu_.pending();
+  return std::clamp(static_cast<int>(streams), 0, std::max(max_viewers_ - tracker_.audience().viewers, 0));
 }
 
 }  // namespace mixcast

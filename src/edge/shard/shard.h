@@ -1,6 +1,7 @@
 #pragma once
 
 #include "edge/shard/climb_gate.h"
+#include "edge/shard/cpu_budget.h"
 #include "edge/shard/shard_relay.h"
 #include "edge/tracker/tracker.h"
 #include "protocol/mesh/ladder/steering.h"
@@ -70,7 +71,7 @@ class Shard final : public Node {
  private:
   void steer(Instant now, const Level& origins);
   [[nodiscard]] LadderCensus corrected(Instant now, LadderCensus census) const;
-  [[nodiscard]] int room(Instant now, const ShardConditions& conditions);
+  [[nodiscard]] int room() const;
 
   int max_viewers_;
   ShardRelay relay_;
@@ -78,8 +79,7 @@ class Shard final : public Node {
   Steering steering_;
   ClimbGate gate_;
   Rung base_ = kWholeStream;
-  std::deque<std::pair<Instant, std::uint64_t>> joins_;  // The tracker's count at the last few updates.
-  double measured_viewers_ = 0;
+  CpuBudget cpu_;
   Instant leave_at_ = kNever;
   bool left_ = false;
   bool finished_ = false;

@@ -34,10 +34,16 @@ Handicap EdgePolicy::handicap(const Neighbor& bidder, const Credit& /*credit*/, 
 
 // The last of it is for those who have nobody else, and those on whom several others hang.
 bool EdgePolicy::offers_urgent_room(const Neighbor& to) const {
+  if (!takes_receivers_ && to.served_lanes == 0) return false;
   const auto is_top = [](const wire::Offer::LaneOffer& lane) {
     return lane.price >= tuning::kRelayBid && lane.price < UINT8_MAX;
   };
   return lends_ || to.offer.captive || std::ranges::any_of(to.offer.lanes, is_top);
+}
+
+// A picture that no lanes follow would stop again.
+bool EdgePolicy::starts(const Neighbor& joiner) const {
+  return joiner.served_lanes != 0 || (!full_ && offers_urgent_room(joiner));
 }
 
 Policy::Ruling EdgePolicy::rule_on(Instant /*now*/, const Neighbor& /*bidder*/,
@@ -129,6 +135,10 @@ void ShardRelay::add(Instant now, const Body& body, const std::optional<Signatur
   source.exchange.release(now, *held);
 }
 
+void ShardRelay::set_takes_receivers(bool takes) {
+  for (Source& source : rungs_) source.policy.set_takes_receivers(takes);
+}
+
 void ShardRelay::retire() {
   for (Source& source : rungs_) source.policy.retire();
 }
@@ -151,8 +161,10 @@ void ShardRelay::handle_wakeup(Instant now) {
   for (const Source& source : rungs_) loads_[source.neighbors.rung()] = source.load(now);
   const Rung top = has_one_quality_ || rungs_.size() == 1 ? kWholeStream : kTopRung;
   for (Source& source : rungs_) {
-    source.policy.set_room(
-        static_cast<int>(std::lround(lending_.allowance(source.neighbors.rung(), loads_))));
+    const Lending::Load& load = loads_[source.neighbors.rung()];
+    const double allowance = std::round(lending_.allowance(source.neighbors.rung(), loads_));
+    source.policy.set_room(static_cast<int>(allowance),
+                           allowance <= std::round(load.roots + load.captives + load.loans));
     source.policy.set_lends(lending_.lends(loads_));
     source.exchange.set_measures(source.neighbors.rung() == top);
     tick(now, source);

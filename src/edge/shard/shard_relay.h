@@ -16,8 +16,12 @@ class EdgePolicy final : public Policy {
 
   void retire() { retired_ = true; }
   // The receivers that each lane may have.
-  void set_room(int places) { room_ = places; }
+  void set_room(int places, bool all_taken) {
+    room_ = places;
+    full_ = all_taken;
+  }
   void set_lends(bool lends) { lends_ = lends; }
+  void set_takes_receivers(bool takes) { takes_receivers_ = takes; }
 
   [[nodiscard]] Rooms rooms(Instant now, int auction, const Capacity& capacity) const override;
   [[nodiscard]] Handicap handicap(const Neighbor& bidder, const Credit& credit, wire::Lane lane,
@@ -26,10 +30,13 @@ class EdgePolicy final : public Policy {
                                const Auction& auction) override;
   [[nodiscard]] bool offers_places() const override { return !retired_; }
   [[nodiscard]] bool offers_urgent_room(const Neighbor& to) const override;
+  [[nodiscard]] bool starts(const Neighbor& joiner) const override;
 
  private:
   int room_ = 0;
+  bool full_ = false;
   bool lends_ = true;
+  bool takes_receivers_ = true;
   bool retired_ = false;
 };
 
@@ -43,6 +50,8 @@ class ShardRelay {
   // With what the HTTP stream takes of the uplink, and for how many who stay there.
   void update_lending(Instant now, Rate streams, double stream_viewers);
   void add(Instant now, const Body& body, const std::optional<Signature>& seal);
+  // Otherwise it offers lanes only to those who have some.
+  void set_takes_receivers(bool takes);
   // Its receivers are told to go, and are served for a moment longer.
   void retire();
   void leave();

@@ -46,6 +46,8 @@ class Policy {
   virtual void tick(std::span<const Auction> /*auctions*/) {}
   [[nodiscard]] virtual Rooms rooms(Instant now, int auction, const Capacity& capacity) const = 0;
   [[nodiscard]] virtual bool offers_urgent_room(const Neighbor& /*to*/) const { return true; }
+  // Whether a joiner gets a backlog, and with it a picture.
+  [[nodiscard]] virtual bool starts(const Neighbor& /*joiner*/) const { return true; }
   [[nodiscard]] virtual Handicap handicap(const Neighbor& bidder, const Credit& credit, wire::Lane lane,
                                           const Feed& feed) const = 0;
   // On a new order, before it goes to the auction.

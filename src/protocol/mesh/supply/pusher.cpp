@@ -236,6 +236,7 @@ int Pusher::repair_room(Instant now, const Neighbor& to, bool has_deadline) cons
       !neighbors_.seats().available(now, to.id, SeatUse::kRepair))
     return 0;
   const auto spare = static_cast<int>(spare_rate().bytes_in(wire::kRoomSpan) / kPacketBytes);
+  if (!has_deadline && !policy_.starts(to)) return 0;
   // A keyframe that is passing through is no reason to refuse a joiner: its backlog waits for it.
   if (!has_deadline) return std::clamp(3 * spare - queue_.size(SendClass::kBacklog), 0, spare);
   // When live packets are late, that is why repairs are wanted, and serving them would keep it so.

@@ -1,0 +1,25 @@
+#include "tests/stories/harness.h"
+
+namespace mixcast::lab {
+namespace {
+
+// The edge's uplink carries about half of them, and nobody uploads.
+TEST(FullEdge, RefusesJoinersAndServesThoseWhoWatch) {
+  Mesh mesh({.viewers = 60,
+             .duration = 50s,
+             .bitrate_kbps = 1000,
+             .toml = R"(
+      origin.min_upload_kbps = 10000
+      edges = {count = 1, upload_kbps_per_viewer = 700}
+      audience.initial_share = 0.1
+      audience.class = [{name = 'wifi', share = 0.6, client = 'phone', nat = 'port_restricted'},
+                        {name = 'office', share = 0.4, client = 'browser', udp = false}]
+      event = [{at_s = 2, over_s = 16, action = 'join', share = 0.9}])",
+             .own_delays = true});
+
+  EXPECT_TRUE(mesh.kept_promises());
+  EXPECT_NEAR(mesh.figure("retry_later_share"), 0.5, 0.2);
+}
+
+}  // namespace
+}  // namespace mixcast::lab
