@@ -2,7 +2,6 @@
 //
 // Writes the archive that a lone origin would have, had it begun to read that stream so many seconds ago.
 
-#include "base/term.h"
 #include "media/cutter.h"
 #include "origin/archive/archive.h"
 
@@ -13,7 +12,7 @@ int main(int argc, char** argv) {
   Disk disk;
   Archive archive = Archive::open(argv[1], disk).value();
   const EventTime began = wall_clock() - std::stoi(argv[2]) * 1s;
-  const RunId run{number_at(began, 0), 0, {1, Reader{fresh_seed()}.u64() | 1}};
+  const RunId run{began.time_since_epoch() / 1ms, 0, {1, Reader{fresh_seed()}.u64() | 1}};
   Cutter cutter;
   SegmentId last = 0;
   const auto commit = [&] {
