@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "base/trace.h"
 #include "lab/record/observation.h"
 #include "lab/record/record.h"
 
@@ -16,7 +17,9 @@ struct Moment {
 
   template <typename... Args>
   void broke(Promise promise, fmt::format_string<Args...> cause, Args&&... args) const {
-    tally.violations.add(promise, {at, viewer.number, fmt::format(cause, std::forward<Args>(args)...)});
+    std::string text = fmt::format(cause, std::forward<Args>(args)...);
+    MIXCAST_TRACE("lab.violation", {"cause", text});
+    tally.violations.add(promise, {at, viewer.number, std::move(text)});
   }
 };
 

@@ -94,6 +94,17 @@ class EdgeProcess final : public Process, private Node {
     site_.set_event(plan.conditions.event);
     site_.set_bandwidth(plan.stream_bandwidth);
     site_.set_route({plan.open_shards, tracking::urls_of(registration_.neighbors()), plan.base});
+    if (now - traced_ >= 1s) trace(traced_ = now, survey, plan);
+  }
+
+  void trace(Instant now, const Coordinator::Survey& survey, const Coordinator::Plan& plan) const {
+    const auto& [stats, busy, time] = survey.shards.front();
+    MIXCAST_TRACE("edge.stats", {"viewers", stats.audience.viewers}, {"room", stats.room}, {"busy", busy},
+                  {"lanes", stats.lanes}, {"udp_bytes", stats.bytes_sent},
+                  {"committed_kbps", stats.committed}, {"streams", site_.stats(now).streams},
+                  {"refusals", site_.stats(now).refusals}, {"http_bytes", survey.http_bytes},
+                  {"http_busy", survey.http_busy}, {"base", plan.base},
+                  {"feed_age_ms", relay_.store().decode_age()});
   }
 
   EventTime wall_offset_;
@@ -106,6 +117,7 @@ class EdgeProcess final : public Process, private Node {
   std::string url_;
   StreamSite site_;
   EdgeHost host_;
+  Instant traced_ = kLongAgo;
 };
 
 }  // namespace

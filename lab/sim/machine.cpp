@@ -62,6 +62,7 @@ void Machine::list_hot(const Network& network) {
 
 void Machine::finish(Desk& desk, Duration now) {
   now_ = now;
+  const TraceScope tracing = move_to(now_);
   if (process_) end(desk);
 }
 

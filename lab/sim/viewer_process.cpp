@@ -73,6 +73,9 @@ class ViewerProcess final : public Process {
   void do_chore(const Tick& now) override {
     const ViewerStats stats = viewer_->take_stats();
     judge_.observe(now.tally, now.at, stats);
+    MIXCAST_TRACE("viewer.stats", {"delay_ms", stats.delay}, {"decode_age_ms", stats.decode_age},
+                  {"kbps", stats.stream_rate}, {"neighbors", stats.neighbors},
+                  {"suppliers", suppliers(stats)});
     for (const Address& convict : stats.convicts)
       judge_.observe_ban(now.tally, now.at, world_.network.addresses().inside(endpoint_of(convict)).host);
     next_stats_ = now.at + kStatsInterval;
@@ -86,7 +89,12 @@ class ViewerProcess final : public Process {
     if constexpr (std::is_same_v<ViewerType, Viewer>) list_hot_parts(*viewer_, hot);
   }
 
-  void note(const Tick& now, Change change) override { observe(now, change); }
+  void note(const Tick& now, Change change) override {
+    static constexpr std::array kFaults{"paused", "cut_off", "throttled", "narrowed", "recovered"};
+    if (change <= Change::kRecovered)
+      MIXCAST_TRACE("lab.fault", {"change", kFaults[static_cast<int>(change)]});
+    observe(now, change);
+  }
   void note_coded(const Tick& now, HostId other) override {
     if (honest_) now.tally.traffic.coded(neighbors_, now.at, other);
   }
@@ -99,7 +107,19 @@ class ViewerProcess final : public Process {
  private:
   [[nodiscard]] bool in_browser() const { return world_.hosts[host_].client != Client::kNative; }
 
+  // The hosts' numbers, by lane. -1 is none.
+  [[nodiscard]] std::string suppliers(const ViewerStats& stats) const {
+    std::vector<HostId> hosts;
+    for (const LaneStats& lane : stats.lanes)
+      hosts.push_back(lane.supplier ? world_.network.addresses().inside(endpoint_of(*lane.supplier)).host
+                                    : -1);
+    return fmt::format("{}", fmt::join(hosts, " "));
+  }
+
   void start(const Tick& now) {
+    const Host& self = world_.hosts[host_];
+    MIXCAST_TRACE("lab.viewer", {"class", self.viewer_class}, {"region", self.region},
+                  {"upload_kbps", self.upload}, {"download_kbps", self.download.value_or(Rate{})});
     ViewerConfig config = config_of(world_, host_);
     resting_ = viewer_ && !resting_;
     if (resting_) config.channel = {};  // Nobody answers it.
