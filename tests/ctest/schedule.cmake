@@ -56,6 +56,8 @@ foreach(test IN LISTS tests)
 
   # Of the random failovers, the first two batches in twelve stay. These scripts test the page or FFmpeg.
   set(scripts "true_picture|player|fan|own_site|page_(ladder_.*|menus|rungs|status)|transcoder")
+  # Real browsers meet the sanitized servers in edge_browser, page_stream, safety_net and hls.
+  string(APPEND scripts "|watch_page|first_picture|embed|page_tracks|source_to_screen|demo")
   if(prefix AND name MATCHES "${longest_stories}|Faults.BreakNoPromise/([2-9]|1[0-9])|^product.(${scripts})$")
     list(APPEND labels long)
   endif()
