@@ -155,6 +155,16 @@ TEST_F(Assembling, AMadeUpNumberGoesWhenTheStreamOvertakesItsBirth) {
   EXPECT_NE(push(kHonest, kClaimed, header(12, 1300)).segment, nullptr);
 }
 
+TEST_F(Assembling, FiveSecondsWithoutALaneAreNoPoisonAtSixtyFramesASecond) {
+  store_.hear_pace(Rate::kbps(6000), 16'667us);
+  for (int id = 1; id <= 300; ++id) push(kHonest, kMix, header(id, 17 * id));
+  EXPECT_FALSE(assembler_.alarm().on(now_));
+
+  for (int id = 301; id <= 500; ++id) push(kPolluter, kMix, header(id, 17 * id));
+  EXPECT_TRUE(assembler_.alarm().on(now_));
+  EXPECT_LT(store_.from(0).size(), 400U);
+}
+
 TEST_F(Assembling, TwoTermsAtOnceAreNoPoison) {
   push(kHonest, kClaimed, header(kTermSpan, 1000));
   EXPECT_TRUE(completes(kOther, kClaimed, header(11, 1300)));

@@ -7,8 +7,11 @@ namespace {
 
 // Time for a renewed order to take effect.
 constexpr Duration kChangeOver = 500ms;
-// More than the longest delay holds at 30 frames a second.
-constexpr std::ptrdiff_t kMaxUnproven = 192;
+// An honest viewer that lacks a lane holds unproven segments for this long. Their limit follows the frame
+// rate, within bounds, since a neighbor may have lied about that.
+constexpr Duration kLongestUnproven = 6400ms;
+constexpr int kLeastUnprovenLimit = 192;
+constexpr int kMostUnprovenLimit = 768;
 // Half the time after which a header's birth repeats.
 constexpr Duration kReplayed = 0x8000 * 1ms;
 
@@ -110,7 +113,9 @@ bool Assembler::may_open(Instant now, const wire::Coded& packet, PeerId sender, 
   }
   const auto all = store_.from(0);
   const auto unproven = [](const Store::Entry& entry) { return !entry.segment->proven(); };
-  if (std::ssize(all) < kMaxUnproven || std::ranges::count_if(all, unproven) < kMaxUnproven) return true;
+  const int limit =
+      std::clamp<int>(store_.segments_in(kLongestUnproven), kLeastUnprovenLimit, kMostUnprovenLimit);
+  if (std::ssize(all) < limit || std::ranges::count_if(all, unproven) < limit) return true;
   meet_poison(now, outcome);  // From now on true segments come sealed, and need no room here.
   return false;
 }
