@@ -45,6 +45,7 @@ class EdgeHost {
                          .max_connections = std::clamp(wanted, 512, std::max(getdtablesize() * 3 / 4, 512))});
     if (!site) return fail("--web: {}", site.error());
     site_.emplace(std::move(*site));
+    site_->offer_past(options_.past);
     return {};
   }
 
@@ -82,6 +83,7 @@ class EdgeHost {
     for (ShardThread& shard : shards_) shard.update(plan.conditions);
     if (!site_) return;
     site_->set_stream_bandwidth(plan.stream_bandwidth);
+    site_->share_uplink(config_.uplink, coordinator_->report().sending);
     site_->describe(options_.title, registration_.viewers());
     site_->set_route({plan.open_shards, tracking::urls_of(registration_.neighbors()), plan.base});
     if (stop_requested() && !std::exchange(drained_, true)) site_->drain();
