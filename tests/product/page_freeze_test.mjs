@@ -15,7 +15,7 @@ async function believesTheClockAfter(context, frozenMs) {
   });
   const connection = new Connection("https://edge.example/stream", {}, new Promise(() => {}), { onHeard() {} });
   await connection.ended;
-  return connection.clockOffset > -Infinity;
+  return connection.clock.doubtMs < Infinity;
 }
 
 test("a prompt answer sets the page's clock", async (context) => assert.equal(await believesTheClockAfter(context, 300), true));
