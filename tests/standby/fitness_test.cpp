@@ -56,6 +56,30 @@ TEST(Fitness, AnOriginWhoseDiskHangsIsReplacedAndIsNotReadyUntilThatIsOver) {
   }
 }
 
+TEST(Fitness, ARecordThatNobodyRenewsShowsNoPrimaryWhenEtcdReturns) {
+  Show show;
+  show.open();
+  show.etcd.down = 1;
+  show.kill(kA);
+  show.start(kA);
+  show.run_for(6s);
+  show.etcd.down = 0;
+  const auto is_elected = [&](Host host) { return show.machine(host).server->state().acts(); };
+  for (int step = 0; step < 1000 && !is_elected(kA) && !is_elected(kB); ++step, show.run_for(kStep))
+    ASSERT_FALSE(show.etcd.record.term == 1 &&
+                 (show.status(kA).partner_acts || show.status(kB).partner_acts));
+  EXPECT_TRUE(is_elected(kA) || is_elected(kB));
+}
+
+TEST(Fitness, ARecordThatIsRenewedShowsAPrimaryThatIsOutOfTouch) {
+  Show show;
+  show.open();
+  show.machine(kB).unfed = 1;
+  show.run_for(2s);
+  show.cut(kA, {kB});
+  for (int step = 0; step < 1000; ++step, show.run_for(kStep)) ASSERT_TRUE(show.status(kB).partner_acts);
+}
+
 TEST(Fitness, AStandbyWhoseDiskHangsDoesNotHoldUpTheShow) {
   Show show;
   show.open();

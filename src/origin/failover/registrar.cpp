@@ -30,8 +30,11 @@ void Registrar::handle_answer(Instant now, const Result<Record>& answer) {
   if (gap > kOutage) up_since_ = now;
   // An outage, also one that we slept through, has kept the holder from renewing too.
   if (*answer != record_ || had_failed || gap > kOutage / 2) unchanged_since_ = now;
+  if (answer->revision > record_.revision && answer->holder == record_.holder) renewed_ = asked - gap;
   record_ = *answer;
 }
+
+bool Registrar::is_renewed(Instant now) const { return renewed_ > now - kOutage; }
 
 bool Registrar::lapsed() const { return asked_ - unchanged_since_ >= kOutage; }
 

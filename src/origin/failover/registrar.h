@@ -28,6 +28,8 @@ class Registrar {
   [[nodiscard]] Instant unchanged_since() const { return unchanged_since_; }
   // Whether nobody has renewed the record for some seconds in which etcd answered us.
   [[nodiscard]] bool lapsed() const;
+  // Whether we have seen it renewed lately. One that has not lapsed may only have outlasted an outage.
+  [[nodiscard]] bool is_renewed(Instant now) const;
   // kNever while etcd does not answer.
   [[nodiscard]] Instant up_since(Instant now) const;
   // The record was current then.
@@ -41,6 +43,7 @@ class Registrar {
   bool failing_ = true;
   Instant asked_ = kLongAgo;  // Of the latest call that was answered.
   Instant unchanged_since_ = kLongAgo;
+  Instant renewed_ = kLongAgo;
   Instant up_since_ = kNever;
   std::string trouble_ = "no answer yet";
 };

@@ -103,16 +103,18 @@ Status describe(Instant now, const Election& election, std::span<const Partner> 
     others_unfit = others_unfit && is_unfit(partner.state);
     if (!trouble.empty()) status.no_copies = fmt::format("from {}: {}", partner.address.to_string(), trouble);
   }
-  const bool renewed =
-      registrar.up_since(now) != kNever && registrar.record().term != 0 && !registrar.lapsed();
-  status.partner_acts = status.partner_acts || (!own.acts() && renewed);
-  if (is_unfit(own) && others_unfit && !status.partner_acts) {
+  const Term term = registrar.record().term;
+  status.partner_acts |= !own.acts() && registrar.is_renewed(now) && !Rank{own.rank, own.servers}.owns(term);
+  // After a start or an outage, the holder gets time to show itself before the organizer is told to step in.
+  const bool is_vacant =
+      !status.partner_acts && (registrar.up_since(now) == kNever || term == 0 || registrar.lapsed());
+  if (is_unfit(own) && others_unfit && is_vacant) {
     status.no_fit_server = fmt::format(
         "No fit server is left, so nothing is being published: {}. Start its partner, or order it on with "
         "`mixcast handover --force`{}.",
         explain("this one", own.flaw),
         own.flaw == Flaw::kDropsTickets ? "" : ", which leaves its archive incomplete");
-  } else if (election.gives_way() && !status.partner_acts) {
+  } else if (election.gives_way() && is_vacant) {
     status.no_fit_server =
         "No fit server is left, so nothing is being published: only this one's partner has some of the "
         "input, and is still copying the recording. The show waits for that, two minutes at most. `mixcast "

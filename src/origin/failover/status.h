@@ -26,7 +26,7 @@ struct Status {
   Term term = 0;
   std::vector<Partner> partners;
   Copied copied;
-  bool partner_acts = false;  // By its heartbeats, or by the record in etcd.
+  bool partner_acts = false;  // By its heartbeats, or by its renewals in etcd.
   // Why nobody would take over if the acting origin failed now, and what to do about it.
   std::optional<std::string> no_failover;
   std::optional<std::string> not_ready;  // The same for this very server, if it stands by.
