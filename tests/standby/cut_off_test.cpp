@@ -1,6 +1,7 @@
 // An export fails at a gap in which a partner may have published unheard, whatever etcd says afterwards.
 
 #include "lab/failover/schedule.h"
+#include "media/skew.h"
 #include "tests/standby/show.h"
 
 namespace mixcast::lab::failover {
@@ -76,7 +77,7 @@ TEST(CutOff, ANoteWithAnEndDoubtsNoLaterGap) {
   }
 }
 
-TEST(CutOff, EtcdSettlesATimeWithInput) {
+TEST(CutOff, EtcdsAnswerEndsTheTimeInDoubt) {
   Show show;
   show.open();
   show.kill(kB);
@@ -86,7 +87,27 @@ TEST(CutOff, EtcdSettlesATimeWithInput) {
   ASSERT_FALSE(show.machine(kA).disk.notes.cuts_off().empty());
   show.paths = {};
   show.run_for(2s);
-  EXPECT_THAT(show.machine(kA).disk.notes.cuts_off(), IsEmpty());
+  EXPECT_FALSE(has_holes(show.machine(kA).disk));
+  show.run_for(kMostSkew);
+  show.machine(kA).unfed = 1;
+  show.run_for(2s);
+  show.machine(kA).unfed = 0;
+  show.run_for(2s);
+  EXPECT_FALSE(has_holes(show.machine(kA).disk));
+  EXPECT_GT(show.machine(kA).disk.vouched_until, show.agenda.now());
+}
+
+TEST(CutOff, EtcdDoesNotSettleABreakOfAFewFrames) {
+  Show show;
+  show.open();
+  show.cut(kA, {kB, kEtcd, kAudience});
+  show.agenda.after(3s, [&] { show.machine(kA).unfed = 1; });
+  show.agenda.after(3200ms, [&] { show.machine(kA).unfed = 0; });
+  run_forgotten_term(show);
+  show.paths = {};
+  show.cut(kA, {kAudience});  // So no viewer tells of B's term.
+  show.run_for(6s);
+  expect_hole_until_partner_is_back(show);
 }
 
 TEST(CutOff, EtcdDoesNotSettleATimeWithoutInput) {

@@ -21,10 +21,6 @@ bool has_unconfirmed_end(const Record& record) {
   return record.ended && record.ending == Ending::kSeen && record.published.number <= record.ended_at;
 }
 
-void extend_while_unfed(Note& doubt, const Seals::View& view, const Shelf& shelf) {
-  if (!view.own.has_input && shelf.inside_event()) doubt.time = *view.clock;
-}
-
 void settle_before(EventTime time, Copier& copier) {
   for (const Note& note : copier.shelf().notes().cuts_off()) {
     if (EventTime{note.number * 1ms} < time) copier.note_term({NoteKind::kMet, note.number});
@@ -176,14 +172,13 @@ void Seals::watch_contact(const View& view) {
     until_etcd_answers_.reset();
     note_cut_off(since);
   } else if (until_etcd_answers_) {
-    // A rollback to what we last saw does not show, so a time without input stays in doubt.
-    Note& doubt = *until_etcd_answers_;
-    extend_while_unfed(doubt, view, shelf);
+    // A rollback to what we last saw does not show, so etcd's answer only ends the time in doubt.
+    const Note doubt = *until_etcd_answers_;
+    const bool partner_settled_it = notes().of_terms.contains({NoteKind::kMet, doubt.number});
     if (!is_silent && record.term <= view.own.term) {
-      if (doubt.time != EventTime{}) note_cut_off(EventTime{(doubt.number + 1) * 1ms}, doubt.time);
+      note_cut_off(EventTime{(doubt.number + 1) * 1ms}, *view.clock);
       copier_.note_term({NoteKind::kMet, doubt.number});
     }
-    const bool partner_settled_it = notes().of_terms.contains({NoteKind::kMet, doubt.number});
     if (!is_silent || (partner_settled_it && is_alone)) until_etcd_answers_.reset();
   } else if (view.own.acts() && is_silent && !std::ranges::all_of(view.partners, is_alive)) {
     until_etcd_answers_ = note_cut_off(since);
