@@ -71,6 +71,14 @@ TEST_F(TwoTerms, NorDoesItWithTimestampsFromAnotherStart) {
   EXPECT_EQ(goes_on_with(), 100);
 }
 
+TEST_F(TwoTerms, TimestampsThatSteppedBackJustBeforeAFailoverHideNoRepeat) {
+  for (int frame = 100; frame < 110; ++frame)
+    screen.deliver_as(frame, frame * kFrame, 200ms,
+                      frames(frame, frame + 1, kWrapping - 20 * kTsTicksPerSecond));
+  take_over(90, 2s);
+  EXPECT_EQ(goes_on_with(), 110);
+}
+
 // x264 begins its first picture with some 700 bytes of its own settings.
 TEST_F(TwoTerms, APictureThatOnlyBeginsLikeOneThatWasShownIsPlayed) {
   const auto picture = [](std::uint8_t last_byte) {

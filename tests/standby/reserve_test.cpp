@@ -321,6 +321,22 @@ TEST_F(Splicing, NothingIsPublishedAgainThatAnEarlierTermHas) {
   EXPECT_TRUE(goes_on_with(show.frames(150, 200)));
 }
 
+TEST_F(Splicing, AnEarlierTieShowsThatTheInputIsLateAndNotAnotherEncoders) {
+  show = film({.first_stamp = 60s}, 500);
+  const Footage again = film({.encoder = 2});
+  const SegmentId before = publish(show, 0, 200);
+  read(show, 0, 100, 4s);
+  reserve.keep_tie(0s);
+  ASSERT_TRUE(reserve.is_tied());
+  for (const Segment& segment : numbered(again.cuts(0, again.starts[60], 20s), 2, before))
+    reserve.note_published(segment);
+  read(show, 100, 490, 4s);
+  EXPECT_EQ(splice(), Splice::kNotYet);
+  read(again, 0, 70, 24s);
+  ASSERT_EQ(splice(), Splice::kExact);
+  EXPECT_TRUE(goes_on_with(again.frames(60, 70)));
+}
+
 TEST_F(Splicing, AMinuteOfInputThatNobodyPublishedIsKeptButNotMuchMore) {
   show = film({}, 4000);
   read(show, 0, 1600);

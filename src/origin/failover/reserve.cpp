@@ -91,8 +91,12 @@ bool Reserve::note_published(const Segment& segment) {
 }
 
 void Reserve::keep_tie(Duration offset) {
-  if (published_.empty() || latest_birth_ < tie_sought_ + (is_tied_ ? kTieInterval : kUntiedInterval)) return;
-  tie_sought_ = latest_birth_;
+  if (published_.empty() || cuts_.empty()) return;
+  // A late input reaches the published pictures even while no more are published.
+  const EventTime time =
+      std::max(latest_birth_, EventTime{cuts_.back().cut.born.time_since_epoch() + offset});
+  if (time < tie_sought_ + (is_tied_ ? kTieInterval : kUntiedInterval)) return;
+  tie_sought_ = time;
   const Version theirs = version_until(*last_published(), offset);
   const std::vector<joiner::Picture> ours = index_.pictures();
   const std::vector<Fit> fits = fit(theirs, ours);
@@ -293,7 +297,7 @@ Reserve::Reach Reserve::reach_of(const Segment& last, Duration offset) const {
   }
   const std::int64_t end = reach_by_timestamps(fits, last_shot);
   // What they have had since the last shot that both have may still be on its way to us.
-  Duration lateness{};
+  Duration lateness = tie_ ? tie_->skew : 0s;
   std::int64_t earliest = 0;  // By the births, since timestamps that jump in only one input mislead.
   bool fits_last = false;
   for (const Fit& each : fits) {

@@ -112,9 +112,13 @@ bool RepeatFilter::was_shown(const Picture& picture) const {
   // Bytes that we showed longer ago are those of a loop, or of a source that has begun again.
   const auto alike = [&](const Picture& each) { return each.looks_like(picture); };
   if (std::ranges::count_if(shown_, alike) == 1) {
-    const Picture& twin = *std::ranges::find_if(shown_, alike);
-    return picture.born - twin.born <= kMostSkew + kOriginSkew &&
-           since(twin.dts, shown_.back().dts) <= kMostSkew / 1s * kTsTicksPerSecond;
+    const auto twin = std::ranges::find_if(shown_, alike);
+    std::int64_t played = 0;  // Since then. A jump in the timestamps takes no time.
+    for (auto each = twin; each + 1 != shown_.end(); ++each) {
+      if (const std::int64_t step = since(each->dts, each[1].dts); step <= kTsTicksPerSecond) played += step;
+    }
+    return picture.born - twin->born <= kMostSkew + kOriginSkew &&
+           played <= kMostSkew / 1s * kTsTicksPerSecond;
   }
   // Those of a still recur, but with other timestamps.
   const auto same = [&](const Picture& each) { return alike(each) && each.dts == picture.dts; };
