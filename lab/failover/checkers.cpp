@@ -180,9 +180,14 @@ void Checkers::note_swap(Host host, const Disk& before, const Disk& after,
 void Checkers::check_export(Host host, const Disk& disk, bool whole_past, bool needs_word) {
   const EditList list = edit(disk);
   const std::vector<int> frames = footage_.frames_in(stream_of(disk, list));
+  const auto outcome = [&] {
+    if (!doubts_of(disk, list).empty()) return "fails";
+    return agenda_.now() < disk.vouched_until || disk.notes.last_end() != 0 ? "succeeds"
+                                                                            : "lacks only a vouch";
+  };
   if (const auto back = std::ranges::adjacent_find(frames, std::greater_equal{}); back != frames.end())
-    return violate(Promise::kMomentOnce,
-                   fmt::format("server {} exports frame {} after {}", host, back[1], back[0]));
+    return violate(Promise::kMomentOnce, fmt::format("server {} exports frame {} after {}, and {}", host,
+                                                     back[1], back[0], outcome()));
   if (frames.empty() || !find_doubts(catalog_of(disk), list).empty()) return;
   if (needs_word && agenda_.now() >= disk.vouched_until) return;
 
@@ -193,8 +198,8 @@ void Checkers::check_export(Host host, const Disk& disk, bool whole_past, bool n
           was_told(host, published) || (published.relations[host].furthest <= frame && frame < frames.back());
       if (owed && from <= frame && !destroyed_.contains(id) && !std::ranges::binary_search(frames, frame))
         return violate(Promise::kExportWhole,
-                       fmt::format("server {} exports frames {} to {} without {}, and succeeds", host,
-                                   frames.front(), frames.back(), frame));
+                       fmt::format("server {} exports frames {} to {} without {}, and {}", host,
+                                   frames.front(), frames.back(), frame, outcome()));
     }
   }
 }

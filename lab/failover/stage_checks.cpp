@@ -63,7 +63,8 @@ void Stage::check_fit(Host host) {
     checkers.violate(Promise::kOnlyFitActs, fmt::format("server {} took over with a full disk", host));
   const EventTime started = wall_clock_at(past.started);
   // Once segments have gone with their only disk, a newer one no longer shows that older ones exist.
-  const EventTime until = checkers.destroyed() == 0 ? EventTime::max() : started;
+  const EventTime until =
+      checkers.destroyed() == 0 ? EventTime::max() : std::min(started, etcd.record.published.born);
   for (const Machine& other : machines_) {
     const EventTime known = std::min({newest_on(other.disk, until), etcd.record.published.born, started});
     if (known - newest_on(machines_[host].disk) > kNotice)
