@@ -190,7 +190,7 @@ TEST_P(Trial, IsExactOrNamed) {
   const auto essence = essence_of(bytes_of(deliver(source, kShared, 0)), hevc);
   ASSERT_GE(essence.size(), 2);
   int named = 0;
-  for (int round = 0; round < setting("ROUNDS", 12); ++round) {
+  for (int round = 0; round < setting("ROUNDS", how.story == Story::kLossesAtOnce ? 100 : 12); ++round) {
     const Servers::Export result = join_once(source, second.empty() ? source : second);
     named += result.named;
     const std::string wrong = differences(essence_of(result.stream, hevc), essence);

@@ -53,6 +53,16 @@ joiner::Shot around(Spot spot) {
   return pictures.first(std::min(before + 1, pictures.size())).subspan(first);
 }
 
+// A continuity counter misses a loss of 16 packets, but another take shows the pictures that were lost with
+// them.
+bool may_be_torn(const Moment& moment) {
+  const Version& best = moment.best();
+  if (!moment.goes_on || best.picture == &best.take().pictures.back()) return false;
+  const Moment& next = (&moment)[1];
+  return !next.best().picture->keyframe &&
+         std::ranges::count(next.versions, best.picture + 1, &Version::picture) == 0;
+}
+
 // Turns a sequence of moments into clips.
 class Draft {
  public:
@@ -79,7 +89,7 @@ class Draft {
     const bool is_first = &picture == best.take().pictures.data();
     if (!is_next && !follows_at_once(moment)) list_.gaps.push_back(list_.clips.size());
     if (moment.elected().published()) published_ = &moment;
-    if (picture.lost_packets) list_.input_gaps.push_back(best.piece().clip.born);
+    if (picture.lost_packets || may_be_torn(moment)) list_.input_gaps.push_back(best.piece().clip.born);
     const bool goes_on = published_ != nullptr && std::ranges::count(scenes_.strips_in(published_->scene()),
                                                                      &best.take(), &Strip::take) > 0;
     copy({&best.take(), picture.begin + (is_next && is_first ? best.take().lead_in : 0)}, picture.end,

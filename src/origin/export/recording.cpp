@@ -321,11 +321,12 @@ Result<> Recording::play(const SegmentVisitor& visit, joiner::Stamps stamps) {
       holes_.insert("a part of it was pruned during the export");
     }
   }
+  Result<> finished = stitcher.finish();
   input_gaps_.insert(stitcher.losses().begin(), stitcher.losses().end());
   for (const EventTime born : stitcher.unproved())
     holes_.insert(fmt::format("audio may be missing or repeated at {}, where the streams of two muxers meet",
                               to_local_time(born)));
-  return stitcher.finish();
+  return finished;
 }
 
 Result<> prune_recording(const Path& folder, std::uint64_t keep_bytes) {

@@ -8,8 +8,6 @@ namespace mixcast::joiner {
 namespace {
 
 constexpr std::int64_t kPacket = kTsPacketBytes;
-constexpr std::int64_t kLongestFrame = kTsTicksPerSecond;
-constexpr std::int64_t kMostJitter = kTsTicksPerSecond / 10;
 constexpr std::int64_t kMostBeforeTables = 32 << 20;
 // So many fit in the first TS packet, whatever else the muxer has put there.
 constexpr std::size_t kOpeningBytes = 96;
@@ -181,7 +179,7 @@ void PictureIndex::add_other(const TsPacket& packet, const PacketReading& readin
     const auto due = std::exchange(track.next_dts, unit.dts + unit.duration);
     const std::int64_t missing = ticks_between(due.value_or(unit.dts), unit.dts);
     if (4 * missing > 3 * unit.duration) mark_lack_from(track.unit_position);
-    pictures_.back().lost_packets |= missing > kMostJitter && missing < kLongestFrame;
+    pictures_.back().lost_packets |= is_audio_loss(missing);
     track.unit_position = unit.pes_packet() * kPacket;
   }
 }

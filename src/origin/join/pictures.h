@@ -12,6 +12,13 @@ namespace mixcast::joiner {
 
 // In ticks. RTMP counts whole milliseconds, and each connection rounds in its own way.
 inline constexpr std::int64_t kRounding = 2 * kTsTicksPerSecond / 1000;
+inline constexpr std::int64_t kLongestFrame = kTsTicksPerSecond;
+inline constexpr std::int64_t kMostJitter = kTsTicksPerSecond / 10;
+
+// Whether so many ticks without audio are lost packets, and neither jitter nor a pause.
+constexpr bool is_audio_loss(std::int64_t missing) {
+  return missing > kMostJitter && missing < kLongestFrame;
+}
 
 constexpr Duration duration_of(std::int64_t ticks) { return ticks * 1000 / kTsTicksPerSecond * 1ms; }
 

@@ -23,7 +23,8 @@ void Stitcher::cut_tracks(Surroundings old_input, Surroundings new_input, std::i
   if (held_.empty()) return;
   std::map<int, std::int64_t> written = std::exchange(written_, {});
   const std::int64_t old_shift = shift_;
-  if (stamps_ == Stamps::kContinued) shift_ -= offset;
+  shift_ -= offset;
+  holes_.note_seam(held_.back().born);
   const std::set<int> pids = side_tracks(new_input);
   const std::set<int> old_pids = side_tracks(old_input);
   // Tracks are matched by their PIDs.
@@ -37,11 +38,11 @@ void Stitcher::cut_tracks(Surroundings old_input, Surroundings new_input, std::i
     if (cut.verdict == AudioCut::Verdict::kUnproved) unproved_.insert(held_.back().born);
     if (cut.verdict == AudioCut::Verdict::kLostInBoth) losses_.insert(held_.back().born);
     drop_last(pid, cut.dropped);
-    Bytes& media = held_.back().media;
+    Held& clip = held_.back();
     const std::size_t skipped = std::max<std::int64_t>(-written[pid], 0) * kTsPacketBytes;
-    append(media, ByteView{cut.old_rest}.subspan(std::min(skipped, cut.old_rest.size())), old_shift);
+    append(clip, ByteView{cut.old_rest}.subspan(std::min(skipped, cut.old_rest.size())), old_shift);
     counters_[pid].shift.reset();
-    append(media, cut.new_lead, shift_);
+    append(clip, cut.new_lead, shift_);
     written_[pid] = static_cast<std::int64_t>(cut.new_lead.size() / kTsPacketBytes - cut.skipped);
   }
 }
@@ -58,48 +59,56 @@ std::set<int> Stitcher::side_tracks(Surroundings input) const {
   return pids;
 }
 
-Bytes Stitcher::shifted_cues(const TsPacket& packet) {
-  Bytes packets;
+void Stitcher::append_cues(Held& clip, const TsPacket& packet) {
   for (Section& cue : cues_[packet.pid()].add(packet)) {
     shift_cue(cue.bytes, shift_);
     int counter = 0;
     counters_[packet.pid()].shift.reset();
-    append(packets, section_packets(packet.pid(), cue.bytes, counter), 0);
+    append(clip, section_packets(packet.pid(), cue.bytes, counter), 0);
   }
-  return packets;
 }
 
 Result<> Stitcher::add(const Clip& clip, Segment content) {
   if (const auto& seam = clip.seam)
     cut_tracks({read(seam->old_before), read(seam->old_after)},
                {read(seam->new_before), read(seam->new_after)}, seam->offset);
-  Bytes media;
-  media.reserve(content.media.size());
-  for (const TsPacket packet : ts_packets(content.media)) {
+  Held& held = held_.emplace_back(Held{std::move(content)});
+  Bytes media = std::exchange(held.media, {});
+  held.media.reserve(media.size());
+  for (const TsPacket packet : ts_packets(media)) {
     tables_.observe(packet);
+    holes_.note_input(packet, held.born);
     const ElementaryStream* stream = tables_.find(packet.pid());
     if (stamps_ == Stamps::kContinued && stream != nullptr && stream->type == kCueStreamType) {
-      std::ranges::copy(shifted_cues(packet), std::back_inserter(media));
+      append_cues(held, packet);
     } else if (packet.payload().empty() || ++written_[packet.pid()] > 0) {
-      append(media, packet.bytes(), shift_);
+      append(held, packet.bytes(), shift_);
     }
   }
-  if (stamps_ == Stamps::kContinued || content.media.size() - media.size() >= kTsPacketBytes)
-    content.media = std::move(media);
-  held_.push_back(std::move(content));
+  if (stamps_ == Stamps::kAsRead && media.size() - held.media.size() < kTsPacketBytes)
+    held.media = std::move(media);
   return pass_on(kHeldClips);
+}
+
+Result<> Stitcher::finish() {
+  return pass_on(0).map([&] { losses_.merge(holes_.holes()); });
 }
 
 Result<> Stitcher::pass_on(std::size_t most_held) {
   for (; held_.size() > most_held; held_.pop_front()) {
-    held_.front().size = held_.front().media.size();
-    if (auto visited = visit_(held_.front()); !visited) return visited;
+    Held& clip = held_.front();
+    clip.size = clip.media.size();
+    for (auto shift = clip.shifts.begin(); const TsPacket packet : ts_packets(clip.media))
+      holes_.add(packet, *shift++, clip.born);
+    if (auto visited = visit_(clip); !visited) return visited;
   }
   return {};
 }
 
-void Stitcher::append(Bytes& media, ByteView packets, std::int64_t shift) {
+void Stitcher::append(Held& clip, ByteView packets, std::int64_t shift) {
+  Bytes& media = clip.media;
   for (const TsPacket packet : ts_packets(packets)) {
+    clip.shifts.push_back(stamps_ == Stamps::kAsRead ? shift : 0);
     media.insert(media.end(), packet.bytes().begin(), packet.bytes().end());
     if (stamps_ == Stamps::kAsRead || packet.payload().empty()) continue;
     const ByteSpan copy = ByteSpan{media}.last(kTsPacketBytes);
@@ -121,6 +130,7 @@ void Stitcher::drop_last(int pid, std::size_t count) {
       if (Counter& counter = counters_[pid]; counter.shift)
         counter.last = packet.counter() + *counter.shift - 1;
       media.erase(at, at + kTsPacketBytes);
+      clip->shifts.erase(clip->shifts.begin() + index);
       --count;
     }
   }

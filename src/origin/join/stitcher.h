@@ -9,6 +9,7 @@
 #include "media/program.h"
 #include "origin/join/audio_cut.h"
 #include "origin/join/clip.h"
+#include "origin/join/hole_finder.h"
 
 namespace mixcast::joiner {
 
@@ -32,20 +33,25 @@ class Stitcher {
 
   // Both fail only if `visit` does.
   Result<> add(const Clip& clip, Segment content);
-  Result<> finish() { return pass_on(0); }
+  Result<> finish();
 
   // The seams at which audio may be missing or repeated, and those at which neither input had it.
   [[nodiscard]] const std::set<EventTime>& unproved() const { return unproved_; }
   [[nodiscard]] const std::set<EventTime>& losses() const { return losses_; }
 
  private:
+  struct Held : Segment {
+    std::vector<std::int64_t>
+        shifts;  // For each packet: what its timestamps lack to go on from the first input's.
+  };
+
   [[nodiscard]] Bytes read(std::span<const Clip> clips) const;
   void cut_tracks(Surroundings old_input, Surroundings new_input, std::int64_t offset);
   Result<> pass_on(std::size_t most_held);
   [[nodiscard]] std::set<int> side_tracks(Surroundings input) const;
-  [[nodiscard]] Bytes shifted_cues(const TsPacket& packet);
+  void append_cues(Held& clip, const TsPacket& packet);
   void drop_last(int pid, std::size_t count);
-  void append(Bytes& media, ByteView packets, std::int64_t shift);
+  void append(Held& clip, ByteView packets, std::int64_t shift);
 
   Stamps stamps_;
   Source read_;
@@ -53,7 +59,8 @@ class Stitcher {
   std::int64_t shift_ = 0;  // For this input's timestamps.
   ProgramTables tables_;
   std::map<int, SectionReader> cues_;  // By PID.
-  std::deque<Segment> held_;
+  std::deque<Held> held_;
+  HoleFinder holes_;
   // By PID: how many packets of this input are out. While that is negative, they are left out.
   std::map<int, std::int64_t> written_;
   struct Counter {
