@@ -75,10 +75,11 @@ std::optional<Instant> LagWatch::latest_birth() const {
   return behind_ ? std::optional{born_} : std::nullopt;
 }
 
-// The older the video would be, the more proof it takes, unless one pause explains the lag.
+// The older the video would be, the more proof it takes, unless one pause explains the lag. On a busy line,
+// what looks like a short pause is a keyframe's passage.
 bool LagWatch::stands_still(Instant now, Queue queue) const {
   const Sample& floor = recent_.back();
-  const bool only_paused = floor.lag <= longest_pause_ + kGain &&
+  const bool only_paused = (behind_ || queue == Queue::kUnknown) && floor.lag <= longest_pause_ + kGain &&
                            after_pause_ - longest_pause_ < kMostInnocentLag && longest_pause_ > kGain;
   const Duration usual_proof =
       only_paused ? 0s

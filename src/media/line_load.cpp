@@ -9,7 +9,7 @@ namespace {
 constexpr int kFewestFrames = 16;
 constexpr int kRecentFrames = 256;
 constexpr double kStandardErrors = 3;
-constexpr double kRateSwing = 0.12;
+constexpr double kRateSwing = 0.16;  // About the standard deviation of a rate that swings by 30%.
 constexpr double kSaturated = 0.95;  // A protocol spends some of the line on each frame, whatever its size.
 // A frame that an outage or a pause has held up would outweigh all the others.
 constexpr double kLongestStallS = 0.5;

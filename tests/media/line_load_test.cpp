@@ -4,7 +4,6 @@
 
 #include "base/random.h"
 #include "media/input_dater.h"
-#include "tests/support/known_issue.h"
 #include "tests/support/packets.h"
 
 namespace mixcast::testing {
@@ -87,7 +86,6 @@ TEST(LineLoad, ASlowEncoderThatAlsoPausesIsSoonPlayedAgain) {
 }
 
 TEST(LineLoad, ALineThatTurnsNarrowPassesNoOldVideoAsLive) {
-  int over_three_seconds = 0;
   for (int seed = 0; seed < kSeeds; ++seed) {
     Venue venue{seed};
     const double narrow = venue.random.between(0.3, 0.9);
@@ -96,11 +94,8 @@ TEST(LineLoad, ALineThatTurnsNarrowPassesNoOldVideoAsLive) {
       if (i % 10 == 0) venue.capacity = narrow * (seed % 2 == 0 ? 1 : venue.random.between(0.7, 1.3));
       most = std::max(most, venue.send().too_young);
     }
-    EXPECT_LT(most / 1ms, 6000) << seed;
-    over_three_seconds += most >= 3s ? 1 : 0;
+    EXPECT_LT(most / 1ms, 3000) << seed;
   }
-  EXPECT_LE(over_three_seconds, 1);
-  known_issue([&] { EXPECT_EQ(over_three_seconds, 0); });
 }
 
 }  // namespace
