@@ -11,6 +11,7 @@ constexpr Duration kRetry = 4ms;    // The kernel can signal some room, but not 
 constexpr int kPipeBytes = 256 << 10;
 // Later than the viewer itself would speak, since that knows the reason.
 constexpr Duration kLongestSilence = 3800ms;
+constexpr Duration kExcusedAfterFailure = 3s;  // By promise 3.
 
 }  // namespace
 
@@ -26,7 +27,17 @@ void Playout::add(Instant now, Played played) {
   if (!started_ && now >= retry_at_) add(now, RetryLater{kPatience, "waiting for a keyframe"});
   if (now >= retry_at_ || retry_at_ == kNever) retry_at_ = now + kPatience / 2;
   played.latest = std::min(played.latest, now + kPatience);
+  if (awaits_keyframe(played.segment)) played.latest = kLongAgo;
   queue_.emplace_back(std::move(played));
+}
+
+// Numbers jump at a failover, so no `skipped` would tell of a gap there. The pictures after such a gap cannot
+// be decoded, and are skipped up to a keyframe, for as long as promise 3 allows.
+bool Playout::awaits_keyframe(const Segment& segment) {
+  const auto last = std::exchange(last_, Witness{segment.id, segment.born});
+  if (last && is_new_term(last->number, segment.id)) failover_ends_ = last->born + kExcusedAfterFailure;
+  is_broken_ = (skips_.follows_skip(segment) || is_broken_) && !segment.keyframe;
+  return is_broken_ && segment.born < failover_ends_;
 }
 
 void Playout::add(const Skipped& skipped) { queue_.emplace_back(skipped); }

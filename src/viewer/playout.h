@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "host/event_log.h"
+#include "media/skip_finder.h"
 #include "platform/os/outlet.h"
 #include "platform/os/system.h"
 
@@ -40,6 +41,7 @@ class Playout {
 
  private:
   [[nodiscard]] bool has_room(std::size_t size) const;
+  [[nodiscard]] bool awaits_keyframe(const Segment& segment);
   Result<> play(const Played& played);
   void skip(const Skipped& skipped);
   Result<> flush();
@@ -52,6 +54,10 @@ class Playout {
   bool started_ = false;
   std::optional<Switched>
       switched_;  // A switch that has yet to be played. If its keyframe is dropped, the next one takes it.
+  SkipFinder skips_;
+  bool is_broken_ = false;  // Pictures are missing since the last keyframe.
+  std::optional<Witness> last_;
+  EventTime failover_ends_;
   Instant retry_at_ = kNever;
   Instant spoke_;
 };

@@ -8,6 +8,7 @@
 #include <csignal>
 
 #include "tests/support/known_issue.h"
+#include "tests/support/packets.h"
 #include "tests/support/scratch.h"
 
 namespace mixcast::testing {
@@ -190,6 +191,34 @@ TEST(EventLog, APipeThatIsNotReadCostsBoundedMemoryAndIsToldWhatItLost) {
   events.flush();
   read_available(reader, lines);
   EXPECT_NE(lines.find(R"({"event":"lost")"), std::string::npos);
+}
+
+// Pictures 0 to 9 come from one origin, and those from `resumes` to 149 from its successor.
+class PlayingAFailover : public Playing {
+ protected:
+  std::uint64_t dropped(int resumes, int keyframe_interval) {
+    Playout out{std::nullopt, events};
+    for (int number = 0; number < 150; number = number == 9 ? resumes : number + 1) {
+      const bool keyframe = number % keyframe_interval == 0;
+      const Bytes media = frame(1, keyframe, number * 40ms);
+      const SegmentId id = (number < 10 ? 1 : 2) * kTermSpan + number;
+      out.add(host_now() + 1h, {{id, EventTime{1h + number * 40ms}, keyframe, media.size(), media}, kNever});
+      EXPECT_TRUE(out.advance());
+    }
+    return out.dropped();
+  }
+};
+
+TEST_F(PlayingAFailover, AnExactSpliceCostsNothing) { EXPECT_EQ(dropped(10, 25), 0); }
+
+TEST_F(PlayingAFailover, AGapIsSkippedUpToTheNextKeyframe) {
+  EXPECT_EQ(dropped(13, 25), 12);
+  EXPECT_THAT(lines(), ::testing::HasSubstr(skipped_line(2 * kTermSpan + 24, 2 * kTermSpan + 24) +
+                                            played_line(2 * kTermSpan + 25, 188)));
+}
+
+TEST_F(PlayingAFailover, TheWaitForAKeyframeEndsWithTheExcusedThreeSeconds) {
+  EXPECT_EQ(dropped(13, 200), 9 + 75 - 13);
 }
 
 }  // namespace
