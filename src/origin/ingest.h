@@ -66,6 +66,7 @@ class Ingest {
   // Whether anything waits to be read, or was still coming at full speed a moment ago.
   [[nodiscard]] bool is_behind(Instant now) const;
   bool has_patience(Instant now, bool waits_for_room);
+  void read_backlog_and_close(Instant until);
   void finish(Instant now);
   Result<> read(Instant now);
   void take(Instant now, Instant read, const TsPacket& packet);

@@ -1,6 +1,8 @@
 // `broadcast --transcode` while its FFmpeg, or its whole server, fails.
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
 import { test } from "node:test";
 
 import { MIXCAST, Show, until } from "./harness.mjs";
@@ -80,6 +82,17 @@ async function serverFails(show) {
   await assertPlayed(show, "low", 5 * 30);
   for (const index of [0, 1]) await assertRecorded(show, `data${index}`, last);
 }
+
+// The stop comes as soon as the last byte has been sent, while the transcoder still holds all of the clip.
+test("a stop loses none of the input that waits for the transcoder", () =>
+  Show.of(async (show) => {
+    await show.makeClip("clip.ts", 1, 30, "-b:v 100k");
+    const origin = await show.broadcast("--input", "-", ...FLAGS);
+    await new Promise((written) => origin.child.stdin.write(readFileSync(join(show.folder, "clip.ts")), written));
+    await origin.stop();
+    await succeeds(show.run("sh", ["-c", `${MIXCAST} archive export --data ${show.data} >export.ts`]));
+    assert.deepEqual(await hashes(show, "export.ts", "v:0"), await hashes(show, "clip.ts", "v:0"));
+  }));
 
 test("transcoding", { concurrency: true }, (t) =>
   Promise.all([

@@ -3,6 +3,7 @@
 #include <sys/eventfd.h>
 
 #include "origin/ingest/stage.h"
+#include "platform/os/backlog.h"
 
 namespace mixcast::ingest {
 namespace {
@@ -11,6 +12,7 @@ constexpr std::size_t kMostArrivedBytes = 4 << 20;
 constexpr std::size_t kMostHeldBytes = 32 << 20;
 constexpr std::size_t kMostUnwrittenBytes = 64 << 20;
 constexpr Duration kEncoderHasStopped = 200ms;
+constexpr Duration kLongestSleep = 50ms;  // Nothing wakes us for a hurry.
 constexpr Duration kTimeToCatchUp = 10s;
 constexpr Duration kLongestRest = 16s;
 
@@ -43,8 +45,11 @@ void Transcoder::run() {
     const Instant now = host_now();
     if (!open) closed_at = std::min(closed_at, now);
     tend_process(now, open);
-    const Bytes due = merger_.poll(now);
+    if (merger_.held_bytes() > 0) announce_delay(STDOUT_FILENO, true);
+    // An origin that stops must get the source, with its rungs or without.
+    const Bytes due = merger_.poll(hurry_is_announced(STDOUT_FILENO) ? kNever : now);
     sink_(due, !open || (merger_.held_bytes() > 0 && now - last_arrival_ > kEncoderHasStopped));
+    if (merger_.held_bytes() == 0) announce_delay(STDOUT_FILENO, false);
     if (!open && merger_.held_bytes() == 0 && (!process_ || now - closed_at >= kLongestTranscoding)) break;
   }
   sink_(merger_.finish(), false);
@@ -120,7 +125,7 @@ void Transcoder::sleep() {
   std::vector<pollfd> interests{{wakeup_.get(), POLLIN}};
   if (process_) std::ranges::copy(process_->interests(), std::back_inserter(interests));
   const Instant now = host_now();
-  const Duration wait = std::clamp<Instant>(merger_.next_wakeup(), now, now + 1s) - now;
+  const Duration wait = std::clamp<Instant>(merger_.next_wakeup(), now, now + kLongestSleep) - now;
   poll(interests.data(), interests.size(), static_cast<int>((wait + 999us) / 1ms));
   eventfd_t ignored = 0;
   eventfd_read(wakeup_.get(), &ignored);

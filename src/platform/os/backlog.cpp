@@ -11,23 +11,23 @@
 namespace mixcast {
 namespace {
 
-// Each is a lock on one byte.
-enum Sign : off_t { kBacklog, kWriter, kLateness, kClearLine, kWatchedLine };
+// Each is a lock on one byte. The last is the reader's, whose end allows only a read lock.
+enum Sign : off_t { kBacklog, kWriter, kLateness, kClearLine, kWatchedLine, kDelay, kHurry };
 
-void set_sign(int writing, Sign sign, bool raised) {
+void set_sign(int end, Sign sign, bool raised) {
   struct flock lock {};
-  lock.l_type = raised ? F_WRLCK : F_UNLCK;
+  lock.l_type = !raised ? F_UNLCK : sign == kHurry ? F_RDLCK : F_WRLCK;
   lock.l_start = sign;
   lock.l_len = 1;
-  fcntl(writing, F_SETLK, &lock);
+  fcntl(end, F_SETLK, &lock);
 }
 
-std::optional<pid_t> holder_of(int reading, Sign sign) {
+std::optional<pid_t> holder_of(int end, Sign sign) {
   struct flock lock {};
-  lock.l_type = F_RDLCK;
+  lock.l_type = F_WRLCK;
   lock.l_start = sign;
   lock.l_len = 1;
-  if (fcntl(reading, F_OFD_GETLK, &lock) != 0 || lock.l_type == F_UNLCK) return std::nullopt;
+  if (fcntl(end, F_OFD_GETLK, &lock) != 0 || lock.l_type == F_UNLCK) return std::nullopt;
   return lock.l_pid;
 }
 
@@ -74,6 +74,14 @@ std::optional<bool> clear_line_is_announced(int reading) {
   if (holder_of(reading, kClearLine)) return true;
   return holder_of(reading, kWatchedLine) ? std::optional{false} : std::nullopt;
 }
+
+void announce_delay(int writing, bool holds_input) { set_sign(writing, kDelay, holds_input); }
+
+bool delay_is_announced(int reading) { return holder_of(reading, kDelay).has_value(); }
+
+void announce_hurry(int reading, bool hurries) { set_sign(reading, kHurry, hurries); }
+
+bool hurry_is_announced(int writing) { return holder_of(writing, kHurry).has_value(); }
 
 std::size_t unread_bytes(int fd) {
   int unread = 0;

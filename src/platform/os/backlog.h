@@ -26,6 +26,11 @@ void announce_lateness(int writing, bool late);
 // For a writer that can tell whether a queue on its line holds up what it writes. Without a value it cannot.
 void announce_clear_line(int writing, std::optional<bool> clear);
 [[nodiscard]] std::optional<bool> clear_line_is_announced(int reading);
+// For a writer that delays its input by choice, and stops doing so once the reader announces a hurry.
+void announce_delay(int writing, bool holds_input);
+[[nodiscard]] bool delay_is_announced(int reading);
+void announce_hurry(int reading, bool hurries);
+[[nodiscard]] bool hurry_is_announced(int writing);
 // In a pipe or a stream's socket.
 [[nodiscard]] std::size_t unread_bytes(int fd);
 
