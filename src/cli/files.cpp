@@ -96,17 +96,19 @@ Result<> print_takes(const Path& folder) {
 // `last_born` tells which start of the origin named the rungs.
 Result<> write_out(const StreamPlayer& whole, EventTime last_born, const ArchiveFlags& flags) {
   std::vector<std::string> missing;
+  const bool needs_top = flags.rung.empty() && !flags.out.empty() && begins_with_a_lower_rung(whole);
+  const std::string rung = needs_top ? "r0" : flags.rung;
   const StreamPlayer one_rung = [&](const SegmentVisitor& visit) {
-    RungPicker picker{flags.rung, rung_names_at(flags.data, last_born), visit};
+    RungPicker picker{rung, rung_names_at(flags.data, last_born), visit};
     const Result<> played =
         whole(std::bind_front(&RungPicker::add, &picker)).and_then([&] { return picker.finish(); });
     if (const auto from = picker.first_outage())
-      missing = {fmt::format("the rung {} has no video from {} on, though another has", flags.rung,
-                             to_local_time(*from))};
+      missing = {
+          fmt::format("the rung {} has no video from {} on, though another has", rung, to_local_time(*from))};
     return played;
   };
-  const StreamPlayer& play = flags.rung.empty() ? whole : one_rung;
-  return (flags.out.empty() ? play(print_media) : export_recording(play, flags.out, !flags.rung.empty()))
+  const StreamPlayer& play = rung.empty() ? whole : one_rung;
+  return (flags.out.empty() ? play(print_media) : export_recording(play, flags.out, !rung.empty()))
       .and_then([&] { return weigh("export", missing, flags); });
 }
 

@@ -10,7 +10,7 @@ constexpr Duration kLongestWait = 250ms;
 constexpr Duration kSilentRung = 1s;
 constexpr Duration kWarningPeriod = 30s;
 constexpr std::string_view kOutOfLine =
-    "the keyframes of {} do not line up with the top rung's, so viewers do not get that; it is still "
+    "the keyframes of {} do not line up with the first program's, so viewers do not get that; it is still "
     "recorded. "
     "Give all rungs the same keyframe times and the same B-frame delay. With FFmpeg: "
     "-force_key_frames 'expr:gte(t,n_forced)' -sc_threshold 0, and -bf 0 if the frame rates differ";
@@ -32,6 +32,7 @@ void LadderSplitter::take_over_from(const LadderSplitter& other) {
   filter_ = other.filter_;
   referee_ = other.referee_;
   ladder_ = other.ladder_;
+  order_ = order_out_ = other.order_;
   rungs_out_ = ladder_.size();
 }
 
@@ -43,6 +44,10 @@ std::optional<LadderSplitter::Split> LadderSplitter::poll(Instant now) {
   if (split.ladder) rungs_out_ = split.ladder->size();
   // Until here they are in the programs' order, with the one without video last.
   split.versions.resize(kMaxRungs + 1);
+  if (split.order) order_out_ = *split.order;
+  std::vector<Version> ordered;
+  for (const std::size_t program : order_out_) ordered.push_back(std::move(split.versions[program]));
+  std::ranges::move(ordered, split.versions.begin());
   const auto audio = std::ranges::find_if(ladder_, is_audio) - ladder_.begin();
   std::rotate(split.versions.begin() + audio, split.versions.end() - 1, split.versions.end());
   split.versions.resize(rungs_out_);
@@ -123,6 +128,11 @@ void LadderSplitter::accept(Instant now) {
   if (const auto why = refusal()) warn(now, *why);
   if (flaw_ && ladder_.empty()) return;
   split.switch_point = true;
+  if (Order order = order_by_height(); order != order_) split.order = order_ = std::move(order);
+  if (split.order && !names_.empty() && !std::ranges::is_sorted(order_))
+    warn(now,
+         fmt::format("the input's pictures are not in order of size; the first --rung, {}, names the largest",
+                     names_[0]));
   if (Ladder ladder = describe(); ladder != ladder_) split.ladder = ladder_ = std::move(ladder);
   if (!names_.empty() && names_.size() != filter_.videos().size())
     warn(now,
@@ -135,15 +145,32 @@ std::optional<std::string> LadderSplitter::refusal() const {
     return fmt::format(
         "the input's programs are no ladder: {}. To choose among them, give `broadcast` --program", *flaw_);
   std::vector<std::string> refused;
-  for (std::size_t i = 0; i < std::min<std::size_t>(filter_.videos().size(), kMaxRungs); ++i) {
-    if (referee_.refuses(i + kTopRung)) refused.push_back(name_of(i));
+  const Order order = order_by_height();
+  for (std::size_t place = 0; place < order.size(); ++place) {
+    if (referee_.refuses(order[place] + kTopRung)) refused.push_back(name_of(place));
   }
   if (refused.empty()) return std::nullopt;
   return fmt::format(kOutOfLine, fmt::join(refused, " and "));
 }
 
-std::string LadderSplitter::name_of(std::size_t program) const {
-  return program < names_.size() ? names_[program] : fmt::format("r{}", program);
+// A track whose height is not known yet keeps its place.
+LadderSplitter::Order LadderSplitter::order_by_height() const {
+  const std::size_t count = std::min<std::size_t>(filter_.videos().size(), kMaxRungs);
+  const auto height = [&](std::size_t program) { return height_of(filter_.videos()[program]); };
+  Order order = order_;
+  std::erase_if(order, [&](std::size_t program) { return program >= count; });
+  while (order.size() < count) order.push_back(order.size());
+  Order known;
+  std::ranges::copy_if(order, std::back_inserter(known), height);
+  std::ranges::sort(known, {}, [&](std::size_t program) { return std::pair{-height(program), program}; });
+  for (auto next = known.begin(); std::size_t & program : order) {
+    if (height(program) != 0) program = *next++;
+  }
+  return order;
+}
+
+std::string LadderSplitter::name_of(std::size_t place) const {
+  return place < names_.size() ? names_[place] : fmt::format("r{}", place);
 }
 
 std::optional<std::string> LadderSplitter::flaw() const {
@@ -152,21 +179,22 @@ std::optional<std::string> LadderSplitter::flaw() const {
   for (std::size_t i = 1; i < videos.size(); ++i) {
     if (videos[i].type != videos[0].type)
       return fmt::format("they mix {} and {}", videos[0].codec(), videos[i].codec());
-    if (height_of(videos[i]) > height_of(videos[i - 1])) return "the largest picture must come first";
   }
-  if (names_.empty() && height_of(videos.front()) == height_of(videos.back()) &&
-      height_of(videos.front()) != 0)
+  const auto is_like_first = [&](const ElementaryStream& each) {
+    return height_of(each) == height_of(videos[0]);
+  };
+  if (names_.empty() && std::ranges::all_of(videos, is_like_first) && height_of(videos.front()) != 0)
     return "their pictures have the same size. If they are one show, name each with --rung";
   return std::nullopt;
 }
 
 Ladder LadderSplitter::describe() const {
   Ladder ladder = ladder_;
-  for (std::size_t i = 0, place = 0; i < filter_.videos().size(); ++i, ++place) {
+  for (std::size_t i = 0, place = 0; i < order_.size(); ++i, ++place) {
     if (place < ladder.size() && is_audio(ladder[place])) ++place;
     if (place == kMaxRungs) break;
     if (place == ladder.size()) ladder.push_back({name_of(i)});
-    if (const int height = height_of(filter_.videos()[i]); height != 0) ladder[place].height = height;
+    if (const int height = height_of(filter_.videos()[order_[i]]); height != 0) ladder[place].height = height;
   }
   if (filter_.has_audio() && ladder.size() < kMaxRungs && std::ranges::none_of(ladder, is_audio))
     ladder.push_back({std::string{kAudioRungName}});

@@ -15,14 +15,18 @@ namespace mixcast {
 // if the encoder is set right. A rung whose video has stopped is not waited for, nor is one that is refused.
 //
 // A stream becomes a ladder at its first switch point. Until then, and if it has one program, it passes
-// whole.
+// whole. Rungs are ordered by the height of their pictures, whatever the order of the programs.
 class LadderSplitter {
  public:
+  // For each rung with video, the place of its track among the input's video tracks.
+  using Order = std::vector<std::size_t>;
+
   struct Split {
     Segment segment;
     bool switch_point = false;
     std::vector<Version> versions;  // One for each rung, or none.
     std::optional<Ladder> ladder;   // It has these rungs from here on. Never fewer than before.
+    std::optional<Order> order;     // Likewise.
   };
 
   // Rungs beyond the names are called r0, r1 and so on, by their place.
@@ -54,7 +58,8 @@ class LadderSplitter {
   void stop_waiting(const Candidate& candidate);
   void accept(Instant now);
   bool admits(Instant now, Rung rung, const PacketReading& reading);
-  [[nodiscard]] std::string name_of(std::size_t program) const;
+  [[nodiscard]] Order order_by_height() const;
+  [[nodiscard]] std::string name_of(std::size_t place) const;
   // Why the programs cannot be rungs.
   [[nodiscard]] std::optional<std::string> flaw() const;
   [[nodiscard]] Ladder describe() const;
@@ -67,7 +72,9 @@ class LadderSplitter {
   std::deque<Split> splits_;
   std::optional<Candidate> candidate_;
   Ladder ladder_;
+  Order order_;
   std::size_t rungs_out_ = 0;  // In the ladder as poll() has told of it.
+  Order order_out_;
   std::array<std::optional<Instant>, kMaxRungs + 1> video_seen_;
   RungReferee referee_;
   std::optional<std::string> flaw_;  // At the latest keyframes that lined up.

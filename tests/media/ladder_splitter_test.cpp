@@ -108,6 +108,17 @@ TEST(LadderSplitter, SeveralVideoTracksInOneProgramAreALadder) {
   EXPECT_EQ(frame_hashes(run.watch({2}), "-map 0:v"), frame_hashes(stream, "-map 0:v:1"));
 }
 
+TEST(LadderSplitter, RungsAreOrderedByHeightWhateverTheOrderOfThePrograms) {
+  const Bytes stream = encode_ladder("-bf 0 -force_key_frames 'expr:gte(t,n_forced)' -s:v:0 64x36");
+  const Splitting run{stream};
+  EXPECT_EQ(run.splits.at(0).ladder, (Ladder{{"r0", 96}, {"r1", 48}, {"r2", 36}, {"audio", 0}}));
+  ASSERT_EQ(run.switch_points(), 4);
+  EXPECT_EQ(run.warnings, "");
+  for (const Rung rung : {1, 2, 3})
+    EXPECT_EQ(frame_hashes(run.watch({rung}), "-map 0:v"),
+              frame_hashes(stream, fmt::format("-map 0:v:{}", rung % 3)));
+}
+
 TEST(LadderSplitter, OneProgramPassesWhole) {
   const Bytes stream = testing::encode_clip("-c:v libx264 -c:a aac").muxed;
   EXPECT_TRUE(Splitting{stream}.whole());

@@ -16,9 +16,8 @@ const programs = (...order) => order.map((index) => `-program program_num=${10 +
 const sends = (show, tracks, url) => succeeds(show.ffmpeg(`-re -i ladder.ts ${tracks} -c copy -pes_payload_size 0 -f mpegts ${url}`));
 
 const INPUTS = {
-  udp: { send: (show, url) => sends(show, `-map 0:v -map 0:a ${programs(0, 1, 2)}`, `${url}?pkt_size=1316`) },
+  udp: { send: (show, url) => sends(show, `-map 0:v -map 0:a ${programs(2, 1, 0)}`, `${url}?pkt_size=1316`) },
   "one program": { protocol: "udp", send: (show, url) => sends(show, "-map 0:v -map 0:a", `${url}?pkt_size=1316`) },
-  // The smallest comes first, so that it takes --program to make a ladder of them.
   srt: {
     flags: [10, 11, 12].flatMap((number) => ["--program", number]),
     send: (show, url) => sends(show, `-map 0:v -map 0:a ${programs(2, 0, 1)}`, `${url}?passphrase=${KEY}&linger=30`),
@@ -43,7 +42,8 @@ async function play(show, way) {
 }
 
 async function check(show, way) {
-  await succeeds(show.run("sh", ["-c", `${MIXCAST} archive export --data ${show.data} >export.ts`]));
+  // By UDP the smallest picture comes first, and a file must have the largest all the same.
+  await succeeds(show.run("sh", ["-c", `${MIXCAST} archive export --data ${show.data} ${way === "udp" ? "--out " : ">"}export.ts`]));
   const sent = {};
   for (const track of ["v:0", "v:1", "v:2", "a:0", "a:1"]) sent[track] = await hashes(show, "ladder.ts", track);
   for (const track of ["v:0", "a:0", "a:1"])

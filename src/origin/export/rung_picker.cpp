@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kOutage = 2s;
 // The splitter does not wait for a new rung's first picture, which alone tells its height.
 constexpr Duration kLookAhead = 500ms;
+constexpr int kKeyframesToFindALadder = 5;
 
 }  // namespace
 
@@ -31,6 +32,7 @@ Result<> RungPicker::pass_on(Instant until) {
     LadderSplitter::Split& split = held_.front();
     const Instant born{split.segment.born.time_since_epoch()};
     if (split.ladder && born <= until && until < born + kLookAhead) break;
+    if (split.order) order_ = *split.order;
     if (split.ladder) update_heights(*split.ladder);
     if (auto chosen = split.ladder && !place_ ? choose(*split.ladder) : Result<>{}; !chosen) return chosen;
     if (split.ladder) follow(*split.ladder);
@@ -48,10 +50,12 @@ Result<> RungPicker::pass_on(Instant until) {
 
 void RungPicker::update_heights(Ladder& ladder) const {
   auto rung = ladder.begin();
-  for (const ElementaryStream& video : ahead_.tables().videos()) {
+  const std::vector<ElementaryStream> videos = ahead_.tables().videos();
+  for (const std::size_t program : order_) {
     rung = std::find_if_not(rung, ladder.end(), is_audio);
     if (rung == ladder.end()) return;
-    const ParameterSets* sets = ahead_.parameter_sets(video.pid);
+    const ParameterSets* sets =
+        program < videos.size() ? ahead_.parameter_sets(videos[program].pid) : nullptr;
     if (sets != nullptr && sets->format()) rung->height = sets->format()->height;
     ++rung;
   }
@@ -92,6 +96,20 @@ void RungPicker::watch_video(const LadderSplitter::Split& split) {
   if (std::ranges::none_of(split.versions, &Version::has_video)) return;
   others_went_on_ = others_went_on_.value_or(split.segment.born);
   if (!first_outage_ && split.segment.born - *others_went_on_ > kOutage) first_outage_ = others_went_on_;
+}
+
+bool begins_with_a_lower_rung(const StreamPlayer& play) {
+  LadderSplitter splitter{{}};
+  LadderSplitter::Order order;
+  int keyframes = 0;
+  std::ignore = play([&](const Segment& segment) -> Result<> {
+    const Instant now{segment.born.time_since_epoch()};
+    splitter.add(now, segment);
+    while (const auto split = splitter.poll(now)) order = split->order.value_or(order);
+    if (segment.keyframe && ++keyframes > kKeyframesToFindALadder) return fail("enough is known");
+    return {};
+  });
+  return !order.empty() && order.front() != 0;
 }
 
 }  // namespace mixcast

@@ -2,6 +2,7 @@
 
 #include "media/ladder_splitter.h"
 #include "origin/archive/archive_reader.h"
+#include "origin/export/export.h"
 
 namespace mixcast {
 
@@ -34,12 +35,16 @@ class RungPicker {
   SegmentVisitor visit_;
   std::deque<LadderSplitter::Split> held_;  // From a change of the ladder on.
   StreamReader ahead_;                      // It has read those.
-  std::optional<std::size_t> place_;        // In the ladder.
-  int height_ = 0;                          // As it first came.
-  std::size_t equals_above_ = 0;            // Rungs of that height.
+  LadderSplitter::Order order_;
+  std::optional<std::size_t> place_;  // In the ladder.
+  int height_ = 0;                    // As it first came.
+  std::size_t equals_above_ = 0;      // Rungs of that height.
   bool is_absent_ = false;
   std::optional<EventTime> others_went_on_;
   std::optional<EventTime> first_outage_;
 };
+
+// Whether the recording is a ladder whose first video track is not its highest rung. It reads a few seconds.
+[[nodiscard]] bool begins_with_a_lower_rung(const StreamPlayer& play);
 
 }  // namespace mixcast
