@@ -7,7 +7,8 @@ namespace {
 constexpr Duration kShortestChunk = 400ms;
 // Scene cuts can make the first keyframes come sooner than the usual 2 s.
 constexpr auto kLeastTarget = 2s;
-constexpr auto kMostTarget = 65s;  // A mark holds no longer length.
+constexpr int kTargetsUntilSteady = 5;  // Fewer may be scene cuts, after which a long interval follows.
+constexpr auto kMostTarget = 65s;       // A mark holds no longer length.
 // A segment holds at most 1 s. A longer step in timestamps is a break, unless births agree that a picture
 // stood still. A longer pause in births before a keyframe is a break too.
 constexpr Duration kLongestStep = 1500ms;
@@ -74,7 +75,7 @@ std::optional<ChunkMark> Chunker::mark(const Segment& segment) {
                       (segment.keyframe && (skipped_ || tracks_ != reader_.tables().streams()));
   const Moment now{segment.born, content.time};
   const Duration length = open_ ? open_->length_until(breaks ? before : now) : 0s;
-  const bool is_full = segment.keyframe && length >= kShortestChunk;
+  const bool is_full = segment.keyframe && length >= shortest_chunk(now);
   if (open_ ? !breaks && !is_full : !segment.keyframe) return std::nullopt;
 
   const ChunkMark mark = next_mark(segment.born, length, breaks || !open_, segment.keyframe);
@@ -97,6 +98,16 @@ void Chunker::align(SegmentId id, const ChunkMark& mark) {
     each.discontinuities += mark.discontinuities - own.discontinuities;
     each.target_s = mark.target_s;
   }
+}
+
+// Chromium loads the playlist once in a target duration, and fails if its three chunks last less than that.
+// So when keyframes come sooner again after a long interval, a chunk takes several.
+Duration Chunker::shortest_chunk(const Moment& keyframe) {
+  const Duration target = marks_.empty() ? 0s : marks_.rbegin()->second.target_s * 1s;
+  const Duration interval = std::exchange(last_keyframe_, keyframe).length_until(keyframe);
+  short_intervals_ = interval <= target / 2 ? short_intervals_ + interval : 0s;
+  return target > kLeastTarget && short_intervals_ > kTargetsUntilSteady * target ? target / 2
+                                                                                  : kShortestChunk;
 }
 
 Chunker::Content Chunker::read(const Segment& segment) {

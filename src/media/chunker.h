@@ -55,6 +55,7 @@ class Chunker {
     [[nodiscard]] Duration length_until(const Moment& end) const;
   };
 
+  [[nodiscard]] Duration shortest_chunk(const Moment& keyframe);
   [[nodiscard]] Content read(const Segment& segment);
   [[nodiscard]] Step note_picture(const Segment& segment, const AccessUnit& picture, bool follows_gap);
   [[nodiscard]] ChunkMark next_mark(EventTime born, Duration length, bool after_break, bool begins) const;
@@ -65,6 +66,8 @@ class Chunker {
   std::optional<Moment> open_;            // Where the current chunk has begun.
   std::vector<ElementaryStream> tracks_;  // As players know them.
   bool skipped_ = false;                  // Since the last keyframe.
+  Moment last_keyframe_;
+  Duration short_intervals_{};  // For how long keyframes have come within half of the target duration.
 
   Moment end_;  // Of what has been read.
   std::optional<std::int64_t> last_dts_;

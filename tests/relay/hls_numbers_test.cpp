@@ -89,6 +89,14 @@ TEST(HlsNumbers, ALongerKeyframeIntervalIsNotCutAndRaisesEveryServersTarget) {
   EXPECT_EQ(listed_by(late), listed_by(early));
 }
 
+TEST(HlsNumbers, AfterOneLongKeyframeIntervalThreeChunksOutlastTheTarget) {
+  MarkedHls hls;
+  for (int number = 0; number < 2500; ++number)
+    hls.add(picture(number, number % 25 == 0 && (number == 0 || number >= 150)));
+  for (const ListedChunk& chunk : listed_by(hls))
+    EXPECT_EQ(std::pair(chunk.seconds, chunk.target), std::pair(3.0, 6));
+}
+
 TEST(HlsNumbers, AStandbyThatJoinedLateGoesOnWithTheOriginsNumbers) {
   Chunker origin;
   Chunker standby;
@@ -121,6 +129,23 @@ TEST(HlsNumbers, AServerThatHasMissedChunksOrARestartAgreesAgain) {
     EXPECT_EQ(hit.seen.size(), 13 + 23) << "every chunk that it had was listed";
     EXPECT_EQ(placeholders, restarts ? 0 : 3) << "an origin without its last mark leaps";
     EXPECT_TRUE(!restarts || listed_by(hit.hls) == listed_by(late.hls));
+  }
+}
+
+TEST(HlsNumbers, AServerThatMissesReconnectionsKeepsTheOriginsDiscontinuityNumbers) {
+  for (const int missed : {100, 150, 300}) {
+    Chunker origin;
+    Server hit;
+    Server whole;
+    for (int number = 0; number < 1000; ++number) {
+      // The encoder reconnects at pictures 400, 450 and 500.
+      const Duration shift = std::clamp(number / 50 - 7, 0, 3) * 1min;
+      const Segment segment = marked(origin, picture(number, number % 25 == 0, shift));
+      if (number < 310 || number >= 310 + missed) hit.add(segment);
+      whole.add(segment);
+    }
+    EXPECT_EQ(listed_by(hit.hls), listed_by(whole.hls)) << missed;
+    EXPECT_EQ(hit.seen.size(), whole.seen.size()) << missed;
   }
 }
 

@@ -151,7 +151,7 @@ TEST(HlsSite, ASeatHasOneSessionAtATimeUntilItsTicketExpires) {
   const EventKey issuer = real_crypto().event_key({1});
   HlsSite site{{}, {}};
   Chunker origin;
-  for (SegmentId id = 0; id < 9; ++id) site.show(Played{testing::marked(origin, segment(id))});
+  for (SegmentId id = 0; id < 13; ++id) site.show(Played{testing::marked(origin, segment(id))});
   const auto get = [&](Duration at, std::uint32_t ip, const std::string& path) {
     const std::string ticket = ticket::write_ticket(real_crypto(), issuer, {}, {"ada", EventTime{100s}});
     return site.respond(Instant{at}, EventTime{at},
@@ -174,6 +174,19 @@ TEST(HlsSite, ASeatHasOneSessionAtATimeUntilItsTicketExpires) {
   EXPECT_EQ(get(40s, 3, second).status, 403) << "whoever opened it can end it";
   EXPECT_EQ(get(99s, 2, third).status, 200);
   EXPECT_THAT(get(100s, 2, third).body, HasSubstr("expired"));
+}
+
+TEST(HlsSite, APlaylistIsServedOnceItHasThreeChunksOrHasEnded) {
+  for (const bool ends : {false, true}) {
+    HlsSite site{{}, {}};
+    site.set_entry({.open = true});
+    const auto status = [&] { return site.respond({}, {}, {.path = "/live.m3u8"}).status; };
+    Chunker origin;
+    for (SegmentId id = 0; id < 12; ++id) site.show(Played{testing::marked(origin, segment(id))});
+    EXPECT_EQ(status(), 503);
+    site.show(ends ? ViewerEvent{Ended{}} : Played{testing::marked(origin, segment(12))});
+    EXPECT_EQ(status(), 200);
+  }
 }
 
 TEST(HlsSite, FloodsOfTicketsAreCheckedOnlySoOftenAndKeepNobodyOut) {

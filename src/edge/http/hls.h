@@ -22,6 +22,8 @@ class Hls {
   // Nothing until there is a chunk.
   [[nodiscard]] std::optional<std::string> playlist() const { return playlist_.text(); }
   [[nodiscard]] std::vector<HlsChunk> listed() const { return playlist_.listed(); }
+  // Whether a player can start with it.
+  [[nodiscard]] bool is_playable() const { return playlist_.is_playable(); }
   // How long the listed chunks play.
   [[nodiscard]] Duration listed_length() const { return playlist_.listed_length(); }
   // Null if it is not in the window.

@@ -67,7 +67,8 @@ bool HlsLadder::is_playlist(std::string_view path) const {
 
 std::optional<std::string> HlsLadder::playlist(std::string_view path) {
   const Hls* rung = rung_at(path);
-  return rung != nullptr ? rung->playlist() : master();
+  if (rung == nullptr) return master();
+  return rung->is_playable() ? rung->playlist() : std::nullopt;
 }
 
 std::shared_ptr<const std::string> HlsLadder::chunk(std::string_view path) {
@@ -88,17 +89,16 @@ Duration HlsLadder::listed_length() const {
 // A player reads it only once, so it waits a few chunks for rungs that this server has joined later.
 std::optional<std::string> HlsLadder::master() {
   constexpr std::size_t kAwaitedChunks = 3;
-  constexpr std::size_t kLeastChunks = 3;  // Chromium gives up on a live playlist with fewer.
   if (master_) return master_;
   std::vector<HlsVariant> variants;
   std::size_t most = 0;
   for (const auto& [number, rung] : rungs_) {
     std::vector<HlsChunk> chunks = rung.hls.listed();
     most = std::max(most, chunks.size());
-    if (number <= ladder_.size() && chunks.size() >= kLeastChunks)
+    if (number <= ladder_.size() && chunks.size() >= kLeastHlsChunks)
       variants.push_back({ladder_[number - kTopRung].name, std::move(chunks)});
   }
-  if (variants.size() < ladder_.size() && most < kLeastChunks + kAwaitedChunks) return std::nullopt;
+  if (variants.size() < ladder_.size() && most < kLeastHlsChunks + kAwaitedChunks) return std::nullopt;
   std::uint32_t newest = 0;
   for (const HlsVariant& each : variants) newest = std::max(newest, each.chunks.back().mark.sequence);
   std::erase_if(variants, [&](const HlsVariant& each) {

@@ -44,8 +44,9 @@ std::optional<std::string> HlsPlaylist::text() const {
       target_.count(), first.sequence, first.discontinuities - (first.after_break ? 1 : 0));
   for (std::size_t at = first_listed_; at < end_listed_; ++at) {
     const Entry& chunk = chunks_[at];
-    text += fmt::format("{}#EXTINF:{:.3f},\n{}\n", chunk.after_break ? "#EXT-X-DISCONTINUITY\n" : "",
-                        to_seconds(chunk.length), chunk.name);
+    if (chunk.after_break) text += "#EXT-X-DISCONTINUITY\n";
+    if (chunk.is_placeholder) text += "#EXT-X-GAP\n";
+    text += fmt::format("#EXTINF:{:.3f},\n{}\n", to_seconds(chunk.length), chunk.name);
   }
   return ended_ ? text + "#EXT-X-ENDLIST\n" : text;
 }
@@ -58,13 +59,15 @@ std::shared_ptr<const std::string> HlsPlaylist::media(std::string_view name) con
 void HlsPlaylist::fill_up_to(const ChunkMark& next) {
   if (chunks_.empty() || next.sequence - chunks_.back().sequence - 1 > kMostPlaceholders) return;
   // Only a new playlist can leap to the origin's discontinuity number.
-  if (next.discontinuities > chunks_.back().discontinuities + 1) return;
+  if (next.discontinuities - chunks_.back().discontinuities > next.sequence - chunks_.back().sequence) return;
   while (chunks_.back().sequence + 1 < next.sequence) {
     Entry placeholder = chunks_.back();
     placeholder.name = fmt::format("missed-{}.ts", ++placeholder.sequence);
     placeholder.media = std::make_shared<std::string>(leading_tables(*placeholder.media));
     placeholder.length = 1ms;
-    placeholder.after_break = false;
+    placeholder.is_placeholder = true;
+    placeholder.after_break = next.discontinuities > placeholder.discontinuities + 1;
+    placeholder.discontinuities += placeholder.after_break ? 1 : 0;
     chunks_.push_back(std::move(placeholder));
   }
 }

@@ -10,6 +10,7 @@
 namespace mixcast {
 
 inline constexpr std::string_view kHlsPlaylistName = "live.m3u8";
+inline constexpr std::size_t kLeastHlsChunks = 3;  // Chromium gives up on a live playlist with fewer.
 
 struct HlsChunk {
   std::string name;
@@ -32,6 +33,7 @@ class HlsPlaylist {
 
   // Nothing until there is a chunk.
   [[nodiscard]] std::optional<std::string> text() const;
+  [[nodiscard]] bool is_playable() const { return ended_ || end_listed_ - first_listed_ >= kLeastHlsChunks; }
   [[nodiscard]] Duration listed_length() const { return length_of(first_listed_, end_listed_); }
   [[nodiscard]] std::vector<HlsChunk> listed() const {
     return {chunks_.begin() + first_listed_, chunks_.begin() + end_listed_};
@@ -44,6 +46,7 @@ class HlsPlaylist {
     std::int64_t sequence = 0;
     std::int64_t discontinuities = 0;
     bool after_break = false;
+    bool is_placeholder = false;
   };
 
   void fill_up_to(const ChunkMark& next);

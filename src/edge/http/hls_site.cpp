@@ -100,7 +100,7 @@ http::Response HlsSite::open_session(EventTime now, const http::Request& request
 http::Response HlsSite::serve(std::string_view name) {
   if (ladder_.is_on() ? ladder_.is_playlist(name) : name == kHlsPlaylistName) {
     const auto playlist = ladder_.is_on() ? ladder_.playlist(name) : hls_.playlist();
-    if (!playlist) return unavailable("no video yet");
+    if (!playlist || !(ladder_.is_on() || hls_.is_playable())) return unavailable("no video yet");
     return {.type = "application/vnd.apple.mpegurl", .body = *playlist};
   }
   const auto chunk = name.find('/') == std::string_view::npos ? hls_.chunk(name) : ladder_.chunk(name);
