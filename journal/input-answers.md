@@ -12,7 +12,8 @@ picture from the other input, and the audio from the lossy one. `Trial.*LossesAt
 | Unless a keyframe follows a pause | 1 | 1 |
 | No exception; and name a picture whose own input lacks the next one | 0 | 0 |
 
-The last row gave 4 false warnings in 120 clean reconnections. So the exception is back, but needs the PAT's counter to be 0 too. Only AAC is read.
+The last row gave 4 false warnings in 120 clean reconnections. We blamed the audio, and excepted a muxer whose PAT and picture both count from 0 again.
+The cause was the other rule, which now spares a connection's last picture. Only AAC is read.
 Warning whenever both inputs lose something within a second was not built: about 45 of the 300 exports are whole.
 
 ## `view` after a gap at a failover

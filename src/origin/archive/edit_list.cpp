@@ -57,10 +57,12 @@ joiner::Shot around(Spot spot) {
 // them.
 bool may_be_torn(const Moment& moment) {
   const Version& best = moment.best();
-  if (!moment.goes_on || best.picture == &best.take().pictures.back()) return false;
+  if (!moment.goes_on || best.picture == &best.strip->shot.back()) return false;
   const Moment& next = (&moment)[1];
-  return !next.best().picture->keyframe &&
-         std::ranges::count(next.versions, best.picture + 1, &Version::picture) == 0;
+  const auto leads_on = [&](const Version& each) {
+    return std::ranges::count(next.versions, each.picture + 1, &Version::picture) > 0;
+  };
+  return !next.best().picture->keyframe && std::ranges::none_of(moment.versions, leads_on);
 }
 
 // Turns a sequence of moments into clips.
