@@ -8,8 +8,9 @@
 #include <thread>
 
 #include "base/crypto/hex.h"
-#include "bench/edge/fans.h"
+#include "lab/client/real_client.h"
 #include "lab/run/process.h"
+#include "lab/run/static_site.h"
 #include "lab/source/transport_stream.h"
 #include "tests/support/scratch.h"
 
@@ -72,16 +73,14 @@ class Servers {
   }
 
   pid_t start_edge() {
-    MIXCAST_CHECK(lab::output_of({"openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt",
-                                  "ec_paramgen_curve:P-256", "-nodes", "-subj", "/CN=edge", "-keyout",
-                                  scratch_ / "tls.key", "-out", scratch_ / "tls.crt"}));
+    const http::Certificate certificate = lab::make_certificate(scratch_ / "").value();
     const std::string line =
         lab::output_of({kProgram, "edge-credential", "edge", "--key", scratch_ / "key"}).value();
     return pids_.emplace_back(
         lab::spawn({kProgram, "edge", fmt::format("mixcast://{}/{}", tracker().to_string(), channel_),
                     "--credential", line.substr(0, line.find('\n')), "--upload-kbps", "40000000", "--listen",
                     edge().to_string(), "--web", edge().to_string(), "--metrics", at(9100).to_string(),
-                    "--web-cert", scratch_ / "tls.crt", "--web-key", scratch_ / "tls.key"},
+                    "--web-cert", certificate.chain, "--web-key", certificate.key},
                    {})
             .value());
   }
@@ -108,31 +107,35 @@ class Servers {
   std::vector<pid_t> pids_;
 };
 
+// Returns how many segments from the edge it has played.
+int play(lab::RealClient& fan) {
+  fan.turn();
+  int played = 0;
+  while (const auto event = fan.poll_event()) played += std::holds_alternative<Played>(*event);
+  return fan.lacks_edge() ? 0 : played;
+}
+
 // Runs every `stride`th fan from `first` on. Phones and streams arrive mixed.
 void watch(const Servers& servers, const Crowd& crowd, Instant start, std::pair<int, int> part,
            std::span<Tally> tallies) {
   const auto [first, stride] = part;
-  const std::shared_ptr<SSL_CTX> dtls{SSL_CTX_new(DTLS_client_method()), SSL_CTX_free};
-  const std::shared_ptr<SSL_CTX> tls{SSL_CTX_new(TLS_client_method()), SSL_CTX_free};
-  SSL_CTX_set_options(dtls.get(), SSL_OP_NO_QUERY_MTU);
-  SSL_CTX_set_read_ahead(tls.get(), 1);
-  const Address carrier = Address::v4(kCarrier, 0);
+  lab::ClientConfig phone{.secluded = true};
+  phone.page.viewer = {
+      .channel = *from_hex(servers.channel()), .trackers = {Servers::tracker()}, .max_upload = Rate{}};
+  const lab::ClientConfig stream{.page = {phone.page.viewer, Servers::edge(), {Servers::edge()}},
+                                 .udp = false};
   const int all = crowd.phones + crowd.streams;
   const Instant measured_from = start + kRamp + kSettling;
-  std::vector<std::unique_ptr<Fan>> fans;
+  std::deque<lab::RealClient> fans;
   int next = first;
   for (Instant began = host_now(); began < measured_from + kMeasured; began = host_now()) {
     for (; next < all && began >= start + kRamp * next / all; next += stride) {
-      if ((next + 1) * crowd.phones / all > next * crowd.phones / all)
-        fans.push_back(std::make_unique<Phone>(began, dtls.get(), carrier, *from_hex(servers.channel()),
-                                               Servers::tracker()));
-      else
-        fans.push_back(std::make_unique<StreamReader>(tls.get(), carrier, Servers::edge(),
-                                                      "/stream/" + servers.channel()));
+      const bool is_phone = (next + 1) * crowd.phones / all > next * crowd.phones / all;
+      fans.emplace_back(began, UdpSocket::bind(Address::v4(kCarrier, 0)).value(), is_phone ? phone : stream);
     }
     for (std::size_t i = 0; i < fans.size(); ++i) {
       Tally& tally = tallies[first + i * stride];
-      (began < measured_from ? tally.before : tally.measured) += fans[i]->turn(host_now());
+      (began < measured_from ? tally.before : tally.measured) += play(fans[i]);
     }
     std::this_thread::sleep_for(began + kTurn - host_now());
   }

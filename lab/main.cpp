@@ -1,10 +1,12 @@
 #include <CLI/CLI.hpp>
 
+#include "lab/client/crowd.h"
 #include "lab/failover/schedule.h"
 #include "lab/machines/machines.h"
 #include "lab/report/conclude.h"
 #include "lab/run/peer.h"
 #include "lab/run/run.h"
+#include "lab/run/static_site.h"
 #include "lab/scenario/scenario.h"
 #include "lab/sim/sim.h"
 #include "lab/strategy/ablations.h"
@@ -154,6 +156,40 @@ CLI::App& add_failover(CLI::App& app, failover::CampaignOptions& options) {
   return command;
 }
 
+CLI::App& add_clients(CLI::App& app, CrowdOptions& options) {
+  CLI::App& clients =
+      *app.add_subcommand("clients", "Browsers and phones that speak real HTTPS, DTLS and SCTP");
+  clients.option_defaults()->always_capture_default();
+  clients.add_option("LINK", options.link, "The event")->required();
+  clients
+      .add_option("--edge", options.edges,
+                  "HOST:PORT,...: the edges' HTTPS. Without any, they join the mesh at once")
+      ->delimiter(',');
+  clients.add_option("--site", options.site, "HOST:PORT from which they load the page; by default an edge");
+  clients.add_option("--listen", options.listen, "IP:PORT,...: they take these in turn")->delimiter(',');
+  clients.add_option("--count", options.count, "How many")->check(CLI::Range(1, 100'000));
+  clients.add_option("--threads", options.threads, "Over which they are dealt")->check(CLI::Range(1, 256));
+  clients.add_option("--ramp-s", options.ramp_s, "They arrive evenly over this long")
+      ->check(CLI::Range(0.0, 1e6));
+  clients.add_option("--duration-s", options.duration_s, "When all leave")->check(CLI::Range(0.0, 1e6));
+  const CLI::Range share(0.0, 1.0);
+  clients.add_option("--no-upload", options.no_upload, "The share that uploads nothing")->check(share);
+  clients.add_option("--secluded", options.secluded, "The share that reaches no other browser")->check(share);
+  clients.add_option("--no-udp", options.no_udp, "The share that has only TCP")
+      ->check(share)
+      ->needs("--edge");
+  clients.add_option("--max-height", options.max_height, "They want no taller picture")
+      ->check(CLI::NonNegativeNumber);
+  clients.add_option("--tickets", options.tickets, "A file with a ticket for each")->check(CLI::ExistingFile);
+  clients.add_option("--output", options.output, "A file for each one's video; {} stands for its number");
+  clients.add_option("--events", options.events, "A file for each one's events; {} stands for its number");
+  clients.add_option("--summary", options.summary, "A file for the figures of all, in JSON");
+  clients.add_option("--published", options.published,
+                     "The origin's events, against which all video is checked at the end");
+  clients.add_option("--trace", options.trace, "A file for the decisions of the first thread's clients");
+  return clients;
+}
+
 // Hidden: only `run` starts it.
 CLI::App& add_peer(CLI::App& app, PeerOptions& options) {
   CLI::App& peer = *app.add_subcommand("peer")->group("");
@@ -216,6 +252,10 @@ Result<int> run(int argc, char** argv) {
   const CLI::App& campaign = add_failover(app, campaign_options);
   PeerOptions peer_options;
   const CLI::App& peer = add_peer(app, peer_options);
+  CrowdOptions crowd_options;
+  const CLI::App& clients = add_clients(app, crowd_options);
+  std::array<std::string, 3> site;  // Its address, certificate and key.
+  app.add_subcommand("site")->group("")->add_option("SITE", site)->required();
   try {
     app.parse(argc, argv);
   } catch (const CLI::Success& help) {
@@ -224,6 +264,9 @@ Result<int> run(int argc, char** argv) {
     return fail("{}", error.what());
   }
   if (peer.parsed()) return run_peer(peer_options, argv).map([] { return 0; });
+  if (clients.parsed())
+    return run_crowd(crowd_options).map([](std::int64_t inexact) { return inexact > 0 ? 1 : 0; });
+  if (app.got_subcommand("site")) return run_static_site(site[0], {site[1], site[2]}).map([] { return 0; });
   if (sweep.parsed()) return make_folder(sweep_options.out).map([&] { return run_sweep(sweep_options); });
   if (campaign.parsed()) return failover::run_campaign(campaign_options);
   if (draw.parsed()) {

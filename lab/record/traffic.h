@@ -4,6 +4,7 @@
 
 #include "lab/record/histogram.h"
 #include "lab/record/hot_memory.h"
+#include "lab/scenario/hosts.h"
 
 namespace mixcast::lab {
 
@@ -46,6 +47,12 @@ struct Traffic {
 
   void viewer_sent(Duration at, std::size_t bytes) { second(at).viewer_bytes += bytes; }
   void server_sent(Duration at, std::size_t bytes) { second(at).server_bytes += bytes; }
+  void sent(Duration at, Role by, bool is_tcp, int bytes) {
+    by == Role::kViewer ? viewer_sent(at, bytes) : server_sent(at, bytes);
+    if (by == Role::kEdge) edge_bytes += bytes;
+    if (by == Role::kEdge && is_tcp) stream_bytes += bytes;
+    if (by == Role::kStaticHost) page_bytes += bytes;
+  }
   // For each coded packet that a viewer sends or receives.
   void coded(NeighborCounter& viewer, Duration at, int other_host) {
     neighbors_max = std::max(neighbors_max, viewer.note(at, other_host));

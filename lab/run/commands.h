@@ -8,6 +8,7 @@
 #include "lab/run/process.h"
 #include "lab/scenario/hosts.h"
 #include "lab/scenario/options.h"
+#include "platform/http/server.h"
 
 namespace mixcast::lab {
 
@@ -17,10 +18,11 @@ struct Venue {
   std::string channel;
   std::function<Address(HostId)> bound;  // What a host listens on,
   std::function<Address(HostId)> seen;   // and how others reach it.
+  http::Certificate certificate;         // Of the edges and the static hosts.
 };
 
 // Makes a key in `folder`, for hosts behind the forwarder.
-Result<Venue> make_local_venue(const std::filesystem::path& folder);
+Result<Venue> make_local_venue(const Scenario& scenario, const std::filesystem::path& folder);
 
 // The command lines of docs/contract.md, for the `mixcast` that lies beside this program.
 class Commands {
@@ -31,21 +33,27 @@ class Commands {
                                HostId id = kOriginHost) const;
   [[nodiscard]] Command handover(HostId id) const;
   [[nodiscard]] Command tracker(HostId id) const;
+  // The origin's own tracker, as a process beside it.
+  [[nodiscard]] std::optional<Command> own_tracker() const;
+  [[nodiscard]] Command edge(HostId id, const Host& host) const;
+  [[nodiscard]] Command static_site(HostId id) const;
   [[nodiscard]] Command viewer(HostId id, const Host& host) const;
   [[nodiscard]] Command archive(const std::string& verb, const std::filesystem::path& data) const;
   [[nodiscard]] Duration delay() const { return options_.delay.value_or(kMaxDelay); }
 
  private:
+  [[nodiscard]] Command browser(HostId id, const Host& host) const;
+  [[nodiscard]] std::string link(const std::string& ticket) const;
+  [[nodiscard]] Command with_trace(HostId id, Command command) const;
   [[nodiscard]] Command with_mesh_flags(HostId id, Command command) const;
 
   std::string program_;
   std::string lab_;  // Runs the viewers that are never shipped.
   Options options_;
-  Ladder ladder_;
   Venue venue_;
-  std::optional<EventKey> ticket_key_;
-  int trackers_ = 0;
-  double told_ = 1;
+  Scenario scenario_;
+  EventKey key_;  // Only with tickets or edges.
+  std::vector<std::string> trackers_;
 };
 
 }  // namespace mixcast::lab

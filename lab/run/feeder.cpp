@@ -24,7 +24,7 @@ bool is_backed_up(const Fd& pipe, std::size_t bytes_to_come) {
 
 SourceStream make_source(const Scenario& scenario) {
   SourceStream source{.frames = plan_frames(scenario.stream, scenario.duration, scenario.seed)};
-  source.bytes = render_stream(source.frames, scenario.seed);
+  source.bytes = render_stream(source.frames, scenario.seed, scenario.stream.ladder());
   return source;
 }
 

@@ -1,6 +1,7 @@
 #include "lab/run/forwarder.h"
 
 #include "lab/run/addresses.h"
+#include "protocol/webrtc/dtls.h"
 
 namespace mixcast::lab {
 namespace {
@@ -8,17 +9,19 @@ namespace {
 // Polling at a fixed pace costs far less than a wakeup for each packet, and adds about this much to a hop.
 constexpr Duration kPollPeriod = 500us;
 constexpr int kReadsPerPoll = 256;
+// In a data channel, calls and statuses are as large as a small coded packet.
+constexpr int kLeastCodedRecord = 700;
 
 }  // namespace
 
 Forwarder::Forwarder(const Scenario& scenario, const std::vector<Host>& hosts, std::vector<Fd> devices,
                      RunClock clock)
-    : clock_(clock),
+    : hosts_(hosts),
+      clock_(clock),
       network_(scenario, hosts),
       first_viewer_(first_viewer(scenario)),
       least_coded_bytes_(least_coded_bytes(scenario.stream.bitrate) + 28),
       neighbors_(hosts.size()) {
-  for (const Host& host : hosts) hostile_.push_back(host.behavior != Behavior::kHonest);
   for (Fd& device : devices) workers_.emplace_back(std::make_unique<Worker>())->device = std::move(device);
   for (const auto& worker : workers_) {
     worker->thread = std::jthread([this, &own = *worker](const std::stop_token& stop) { work(stop, own); });
@@ -28,6 +31,8 @@ Forwarder::Forwarder(const Scenario& scenario, const std::vector<Host>& hosts, s
 void Forwarder::apply(const Step& step) {
   const std::lock_guard lock(worker_of(step.host).lines_mutex);
   network_.apply(step);
+  if (step.kind == Step::kKill) worker_of(step.host).dead.insert(step.host);
+  if (step.kind == Step::kStart) worker_of(step.host).dead.erase(step.host);
 }
 
 Forwarder::Outcome Forwarder::stop() {
@@ -73,35 +78,44 @@ void Forwarder::read_packets(Worker& worker) {
       return;
     }
     worker.outcome.unread.add(now - worker.seen_empty);
-    if (packet.is_whole_udp()) send(worker, now, packet);
+    if (packet.is_whole()) send(worker, now, packet);
   }
 }
 
+// A server has several ports and no NAT. To the network they are all one.
 void Forwarder::send(Worker& worker, Duration now, IpPacket& packet) {
   const auto known = [&](std::int64_t host) { return host >= 0 && host < network_.host_count() ? host : -1; };
   const HostId from = known(host_of_private(ntohl(packet.ip.saddr)));
   const HostId address = known(host_of_public(ntohl(packet.ip.daddr)));
-  const auto [to, port] = network_.addresses().inside({address, ntohs(packet.udp.dest)});
-  if (from < 0) return;
+  if (from < 0 || (!packet.is_tcp() && !hosts_[from].udp)) return;
+  const auto [to, opening] = find_receiver({address, ntohs(packet.udp.dest)}, packet.is_tcp());
   std::unique_lock lines(worker.lines_mutex);
-  const Sent sent = network_.send(now, from, {to, port}, packet.size());
+  if (worker.dead.contains(from)) return;
+  const Sent sent = network_.send(now, from, {to.host, opening}, packet.size());
   lines.unlock();
 
-  Traffic& traffic = worker.outcome.traffic;
-  if (from < first_viewer_) {
-    traffic.server_sent(now, packet.size());
-  } else {
-    traffic.viewer_sent(now, packet.size());
-    if (sent.waited) traffic.uplink_queue.add(*sent.waited);
-  }
-  count_coded(worker, now, from, to, packet.size());
+  worker.outcome.traffic.sent(now, hosts_[from].role, packet.is_tcp(), packet.size());
+  if (from >= first_viewer_ && sent.waited) worker.outcome.traffic.uplink_queue.add(*sent.waited);
+  count_coded(worker, now, from, to.host, packet);
   if (!sent.flight) return;
 
-  const Endpoint seen = network_.addresses().outside(sent.flight->from);
-  packet.readdress(public_ip(seen.host), seen.port, private_ip(to), kListenPort);
-  Worker& receiver = worker_of(to);
+  Endpoint seen = network_.addresses().outside(sent.flight->from);
+  if (from < first_viewer_) {
+    seen.port = ntohs(packet.udp.source);
+  } else if (packet.is_tcp()) {
+    seen.port = tcp_nat_.send(seen.host, {{from, ntohs(packet.udp.source)}, seen.port});
+  }
+  packet.readdress(public_ip(seen.host), seen.port, private_ip(to.host), to.port);
+  Worker& receiver = worker_of(to.host);
   const std::lock_guard inbox(receiver.inbox_mutex);
   receiver.inbox.push_back({*sent.flight, packet});
+}
+
+TcpNat::Flow Forwarder::find_receiver(const Endpoint& outside, bool is_tcp) {
+  if (outside.host < first_viewer_) return {outside, kListenPort};
+  if (is_tcp) return tcp_nat_.find(outside).value_or(TcpNat::Flow{{-1}});
+  const Endpoint inside = network_.addresses().inside(outside);
+  return {{inside.host, kListenPort}, inside.port};
 }
 
 void Forwarder::land_flights(Worker& worker) {
@@ -126,13 +140,18 @@ void Forwarder::deliver(Worker& worker) {
     const auto& [flight, packet] = *entry->item;
     if (write(worker.device.get(), &packet, flight.ip_bytes) < 0) continue;
     worker.outcome.late.add(clock_.now() - entry->due);
-    count_coded(worker, now, flight.to.host, flight.from.host, flight.ip_bytes);
+    count_coded(worker, now, flight.to.host, flight.from.host, packet);
   }
 }
 
-void Forwarder::count_coded(Worker& worker, Duration now, HostId host, HostId other, int ip_bytes) {
-  const bool with_tracker = other != kOriginHost && other < first_viewer_;
-  if (host < first_viewer_ || hostile_[host] || with_tracker || ip_bytes < least_coded_bytes_) return;
+void Forwarder::count_coded(Worker& worker, Duration now, HostId host, HostId other, const IpPacket& packet) {
+  // A glutton does not keep the limit of 20 neighbors.
+  if (host < first_viewer_ || hosts_[host].behavior != Behavior::kHonest || packet.is_tcp()) return;
+  if (other >= 0 && hosts_[other].role == Role::kTracker) return;
+  const bool is_coded = rtc::is_dtls(packet.payload) ? packet.payload[0] == rtc::Records::kApplicationData &&
+                                                           packet.size() >= kLeastCodedRecord
+                                                     : packet.size() >= least_coded_bytes_;
+  if (!is_coded) return;
   worker.outcome.traffic.coded(neighbors_[host], now, other);
 }
 

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <mutex>
+#include <set>
 #include <thread>
 
 #include "lab/network/network.h"
@@ -9,6 +10,7 @@
 #include "lab/run/clock.h"
 #include "lab/run/due_queue.h"
 #include "lab/run/ip_packet.h"
+#include "lab/run/tcp_nat.h"
 #include "platform/os/system.h"
 
 namespace mixcast::lab {
@@ -46,6 +48,7 @@ class Forwarder final : public RecentTraffic {
     std::vector<Parcel> inbox;  // Copies, since freeing another thread's memory contends for its heap.
     std::vector<Parcel> handed_over;
     std::mutex lines_mutex;  // Guards its hosts' state in the network.
+    std::set<HostId> dead;   // Under the same lock. The kernel would close their connections for them.
     DueQueue<Parcel> in_flight;
     DueQueue<Parcel> in_downlink;
     Duration seen_empty{};
@@ -58,16 +61,18 @@ class Forwarder final : public RecentTraffic {
   void send(Worker& worker, Duration now, IpPacket& packet);
   void land_flights(Worker& worker);
   void deliver(Worker& worker);
-  void count_coded(Worker& worker, Duration now, HostId host, HostId other, int ip_bytes);
+  void count_coded(Worker& worker, Duration now, HostId host, HostId other, const IpPacket& packet);
+  [[nodiscard]] TcpNat::Flow find_receiver(const Endpoint& outside, bool is_tcp);
   void halt();
   [[nodiscard]] Worker& worker_of(HostId host) const;
 
+  const std::vector<Host>& hosts_;
   RunClock clock_;
   Network network_;
+  TcpNat tcp_nat_;
   HostId first_viewer_;
   int least_coded_bytes_;
   std::vector<NeighborCounter> neighbors_;
-  std::vector<bool> hostile_;  // A glutton does not keep the limit of 20 neighbors.
   std::vector<std::unique_ptr<Worker>> workers_;
 };
 

@@ -29,8 +29,12 @@ Processes::~Processes() {
   for (HostId host = 0; host < std::ssize(processes_); ++host) kill_and_wait(host);
 }
 
+Fd Processes::open_log(HostId host) const {
+  return Fd{open(log_of(host).c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644)};
+}
+
 Result<> Processes::start(HostId host, const Command& command, Streams streams) {
-  streams.errors = Fd{open(log_of(host).c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644)};
+  streams.errors = open_log(host);
   const Duration now = clock_.now();
   return spawn(command, streams).map([&](pid_t pid) { processes_[host] = {.pid = pid, .started = now}; });
 }

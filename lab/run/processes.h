@@ -23,6 +23,7 @@ class Processes {
   ~Processes();
 
   Result<> start(HostId host, const Command& command, Streams streams);
+  [[nodiscard]] Fd open_log(HostId host) const;
   // These do nothing to a host that does not run.
   void hurt(const Step& step);  // Ignores steps that concern a link.
   void kill_and_wait(HostId host);

@@ -25,7 +25,6 @@ constexpr Duration kMaxCoreWait = 1ms;
 Result<> check_supported(const std::vector<Host>& hosts) {
   if (std::ranges::count(hosts, Behavior::kRelay, &Host::behavior) > 0)
     return fail("relays run only in the simulator");
-  if (std::ranges::count(hosts, Role::kEdge, &Host::role) > 0) return fail("edges run only in the simulator");
   rlimit files{};
   getrlimit(RLIMIT_NOFILE, &files);
   files.rlim_cur = files.rlim_max;
@@ -102,8 +101,9 @@ Result<> run_in(const fs::path& work, const Scenario& scenario, const Options& o
                      .and_then([&] { return make_empty_folder(options.out / "logs"); })
                      .and_then([&] { return enter_namespace(forwarder_threads(scenario)); });
   if (!devices) return tl::unexpected{devices.error()};
-  const auto commands = make_local_venue(work).and_then(
-      [&](const Venue& venue) { return Commands::make(scenario, options, venue); });
+  const auto commands = make_local_venue(scenario, work).and_then([&](const Venue& venue) {
+    return Commands::make(scenario, options, venue);
+  });
   if (!commands) return tl::unexpected{commands.error()};
   const SourceStream source = make_source(scenario);
 
@@ -111,7 +111,7 @@ Result<> run_in(const fs::path& work, const Scenario& scenario, const Options& o
   Timeline timeline(scenario, hosts);
   Forwarder forwarder(scenario, hosts, std::move(*devices), clock);
   Stage stage(scenario, hosts, source, *commands, work, options.out / "logs", clock, record);
-  if (auto started = stage.pair() != nullptr ? stage.pair()->start() : Result<>{}; !started) return started;
+  if (auto started = stage.open(); !started) return started;
   return play(timeline, stage, forwarder, clock, scenario.duration).map([&] {
     stage.close(timeline);
     const Forwarder::Outcome carried = forwarder.stop();

@@ -1,5 +1,7 @@
 #include "lab/run/stage.h"
 
+#include <sys/wait.h>
+
 #include "lab/network/address_plan.h"
 #include "lab/run/addresses.h"
 #include "lab/scenario/facts_of.h"
@@ -26,6 +28,15 @@ Stage::Stage(const Scenario& scenario, const std::vector<Host>& hosts, const Sou
   if (scenario.origin.standbys > 0) pair_.emplace(scenario, commands, work);
 }
 
+Result<> Stage::open() {
+  if (const auto command = commands_.own_tracker()) {
+    const auto pid = spawn(*command, {.errors = processes_.open_log(kOriginHost)});
+    if (!pid) return fail("{}", pid.error());
+    own_tracker_ = *pid;
+  }
+  return pair_ ? pair_->start() : Result<>{};
+}
+
 Result<> Stage::perform(const Step& step) {
   if (const auto change = change_of(step.kind)) note(step.host, *change);
   processes_.hurt(step);
@@ -34,6 +45,9 @@ Result<> Stage::perform(const Step& step) {
 
   const Role role = hosts_[step.host].role;
   if (role == Role::kTracker) return processes_.start(step.host, commands_.tracker(step.host), {});
+  if (role == Role::kEdge)
+    return processes_.start(step.host, commands_.edge(step.host, hosts_[step.host]), {});
+  if (role == Role::kStaticHost) return processes_.start(step.host, commands_.static_site(step.host), {});
   return role == Role::kViewer ? start_viewer(step.host) : start_origin(step.host, step.at);
 }
 
@@ -83,9 +97,12 @@ Result<> Stage::tend(Timeline& timeline) {
 void Stage::close(Timeline& timeline) {
   await_end(timeline);
   for (HostId host = 0; host < std::ssize(hosts_); ++host) {
-    if (processes_.runs(host) && hosts_[host].role != Role::kTracker) complain(host, "outlived the event");
+    const Role role = hosts_[host].role;
+    const bool may_stay = role == Role::kTracker || role == Role::kEdge || role == Role::kStaticHost;
+    if (processes_.runs(host) && !may_stay) complain(host, "outlived the event");
     processes_.kill_and_wait(host);
   }
+  if (own_tracker_ != 0 && waitpid(own_tracker_, nullptr, WNOHANG) == 0) kill(own_tracker_, SIGKILL);
   taps_.stop();
   feeders_.clear();
   if (complaints_ > kMaxComplaints)

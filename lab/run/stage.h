@@ -24,6 +24,8 @@ class Stage {
         const Commands& commands, const std::filesystem::path& work, const std::filesystem::path& logs,
         RunClock clock, Record& record);
 
+  // Starts what is no host of its own.
+  Result<> open();
   Result<> perform(const Step& step);
   // Every few milliseconds. Fails if a server could not start.
   Result<> tend(Timeline& timeline);
@@ -52,6 +54,7 @@ class Stage {
   std::deque<OriginLog> origin_logs_;
   std::map<HostId, ViewerLog> viewer_logs_;
   std::vector<bool> hindered_;
+  pid_t own_tracker_ = 0;
   int complaints_ = 0;
   // These two end once the processes have, so those come last.
   Taps taps_;

@@ -170,10 +170,7 @@ void Machine::send(Desk& desk, const Transmit& transmit) {
   const Sent sent = desk.world.network.send(now_, id_, to, ip_bytes);
   ++desk.packets;
   Traffic& traffic = desk.tally.traffic;
-  role_ == Role::kViewer ? traffic.viewer_sent(now_, ip_bytes) : traffic.server_sent(now_, ip_bytes);
-  if (role_ == Role::kEdge) traffic.edge_bytes += ip_bytes;
-  if (role_ == Role::kEdge && tcp) traffic.stream_bytes += ip_bytes;
-  if (role_ == Role::kStaticHost) traffic.page_bytes += ip_bytes;
+  traffic.sent(now_, role_, tcp, ip_bytes);
   if (is_relay_) traffic.relay_bytes += ip_bytes;
   if (role_ == Role::kViewer && sent.waited) traffic.uplink_queue.add(*sent.waited);
   // As an observer outside would count, and the small coded packets too. In a data channel, a handshake or a

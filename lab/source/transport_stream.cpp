@@ -1,5 +1,8 @@
 #include "lab/source/transport_stream.h"
 
+#include <fmt/format.h>
+
+#include <bit>
 #include <boost/crc.hpp>
 
 #include "base/random.h"
@@ -40,9 +43,32 @@ Bytes pmt_of(std::uint8_t program) {
           0xf0, 0};
 }
 
+// Exp-Golomb codes.
+std::string golomb(std::initializer_list<int> numbers) {
+  std::string bits;
+  for (const unsigned number : numbers)
+    bits += fmt::format("{:0{}b}", number + 1, 2 * std::bit_width(number + 1) - 1);
+  return bits;
+}
+
+// H.264's SPS and PPS for a square picture, and the beginning of an IDR slice.
+Bytes keyframe_headers(int height) {
+  const int blocks = (height + 15) / 16;
+  std::string bits = golomb({0, 0, 2, 1}) + "0" + golomb({blocks - 1, blocks - 1}) + "111" +
+                     golomb({0, 0, 0, (16 * blocks - height) / 2}) + "01";
+  bits.resize((bits.size() + 7) / 8 * 8, '0');
+  Bytes bytes{0, 0, 0, 1, 0x67, 66, 0, 42};
+  for (std::size_t at = 0; at < bits.size(); at += 8)
+    bytes.push_back(std::stoi(bits.substr(at, 8), nullptr, 2));
+  for (const int byte : {0, 0, 0, 1, 0x68, 0xce, 0x38, 0x80, 0, 0, 0, 1, 0x65, 0x88, 0x84})
+    bytes.push_back(byte);
+  return bytes;
+}
+
 class Muxer {
  public:
-  Muxer(int programs, std::uint64_t seed) : programs_(programs), random_(seed) {}
+  Muxer(int programs, std::uint64_t seed, Ladder ladder)
+      : ladder_(std::move(ladder)), programs_(programs), random_(seed) {}
 
   void add(const Frame& frame) {
     const std::size_t end = out_.size() + frame.size;
@@ -85,13 +111,19 @@ class Muxer {
     const std::uint64_t pts = (frame.due - frame.queued).count() * 9 / 100;
     append_big_endian(
         out_, 0x21'0001'0001 | (pts >> 30 & 7) << 33 | (pts >> 15 & 0x7fff) << 17 | (pts & 0x7fff) << 1, 5);
+    if (frame.keyframe && height() != 0)
+      std::ranges::copy(keyframe_headers(height()), std::back_inserter(out_));
   }
 
-  // Stops early at the end of the packet.
+  [[nodiscard]] int height() const { return ladder_.empty() ? 0 : ladder_[program_].height; }
+
+  // Stops early at the end of the packet. Odd bytes hold no start code, which could change the height.
   void noise_until(std::size_t end) {
-    while (out_.size() < end && out_.size() % kTsPacketBytes != 0) out_.push_back(random_.next());
+    while (out_.size() < end && out_.size() % kTsPacketBytes != 0)
+      out_.push_back(random_.next() | (height() != 0 ? 1 : 0));
   }
 
+  Ladder ladder_;
   int programs_;
   int program_ = 0;  // Of the frame that is being written.
   Random random_;
@@ -102,10 +134,10 @@ class Muxer {
 
 }  // namespace
 
-Bytes render_stream(std::span<const Frame> frames, std::uint64_t seed) {
+Bytes render_stream(std::span<const Frame> frames, std::uint64_t seed, const Ladder& ladder) {
   int programs = 1;
   for (const Frame& frame : frames) programs = std::max<int>(programs, frame.rung);
-  Muxer muxer(programs, seed);
+  Muxer muxer(programs, seed, ladder);
   for (const Frame& frame : frames) muxer.add(frame);
   return muxer.take();
 }

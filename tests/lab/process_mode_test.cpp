@@ -56,6 +56,28 @@ std::vector<pid_t> children_of(pid_t parent) {
   return children;
 }
 
+TEST_F(ProcessMode, PagesPlayALadderExactlyThroughAnEdgesDeath) {
+  const Json report = run(R"(
+    duration_s = 20
+    stream.rung = [{name = "720p", bitrate_kbps = 800, height = 720}, {name = "360p", bitrate_kbps = 400, height = 360}]
+    origin.min_upload_kbps = 30000
+    edges = {count = 2, upload_kbps_per_viewer = 20000}
+    audience.viewers = 6
+    audience.initial_share = 0.5
+    audience.ramp_s = 1
+    audience.class = [{name = "home", share = 1, client = "browser", nat = "port_restricted", upload_kbps = [8000, 9000]},
+                      {name = "phone", share = 0, client = "phone", nat = "symmetric", per_address = 2, max_height = 400},
+                      {name = "office", share = 0, client = "browser", udp = false}]
+    event = [{at_s = 1, action = "join", share = 0.33, pick = "class:phone"},
+             {at_s = 2, action = "join", share = 0.17, pick = "class:office"},
+             {at_s = 9, action = "edge_crash", for_s = [60, 60]}])");
+
+  EXPECT_EQ(report["promises_held"], true);
+  EXPECT_GT(report["stream_share"], 0.1);
+  EXPECT_LT(report["stream_share"], 0.9);
+  EXPECT_GT(report["neighbors_max"], 0);
+}
+
 TEST_F(ProcessMode, ASmallMeshKeepsEveryPromiseThroughFaults) {
   const Json report = run(R"(
     duration_s = 38

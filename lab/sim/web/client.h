@@ -9,33 +9,22 @@ class Client {
  public:
   using Request = std::uint16_t;
 
+  virtual ~Client() = default;
+
   // The next request to that server takes this connection.
-  void preconnect(Instant now, const Address& server) { open(now, server); }
-  Request get(Instant now, const Address& server, std::string target);
-  void close(Request request);
+  virtual void preconnect(Instant now, const Address& server) = 0;
+  virtual Request get(Instant now, const Address& server, std::string target) = 0;
+  virtual void close(Request request) = 0;
   // The response's next message. One that has failed ends with a kEnd too.
-  [[nodiscard]] std::optional<Bytes> read(Request request);
-  [[nodiscard]] bool has_failed(Request request) const { return connections_.at(request).tcp.closed(); }
+  [[nodiscard]] virtual std::optional<Bytes> read(Request request) = 0;
+  [[nodiscard]] virtual bool has_failed(Request request) const = 0;
 
-  void handle_packet(Instant now, const Datagram& packet);
-  void tick(Instant now);
-  [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer);
-
- private:
-  struct Connection {
-    Address server;
-    Tcp tcp;
-    std::string target;
-    bool secured = false;
-    bool abandoned = false;
-    std::deque<Bytes> response;
-  };
-
-  Request open(Instant now, const Address& server);
-  static void send_request(Instant now, Connection& connection);
-
-  std::map<Request, Connection> connections_;
-  Request opened_ = 0;
+  // For simulated TCP, whose packets go the way of the datagrams.
+  virtual void handle_packet(Instant /*now*/, const Datagram& /*packet*/) {}
+  virtual void tick(Instant /*now*/) {}
+  [[nodiscard]] virtual std::optional<Transmit> poll_transmit(Instant /*now*/, ByteSpan /*buffer*/) {
+    return std::nullopt;
+  }
 };
 
 }  // namespace mixcast::lab::web

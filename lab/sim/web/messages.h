@@ -29,6 +29,14 @@ inline Bytes message(Message type, ByteView rest = {}) {
   return bytes;
 }
 
+inline Bytes numbered(Message type, std::size_t number, ByteView body = {}) {
+  Bytes rest(2 + body.size());
+  Writer out{rest};
+  out.u16(number);
+  out.bytes(body);
+  return message(type, rest);
+}
+
 inline constexpr std::string_view kScheme = "https://";
 inline std::string url_of(const Address& server) { return std::string{kScheme} + server.to_string() + "/"; }
 inline Address server_of(std::string_view url) {

@@ -33,13 +33,14 @@ std::vector<Address>& shuffled(std::vector<Address>& edges, Random& random) {
 
 }  // namespace
 
-Page::Page(Instant now, const Crypto& crypto, PageConfig config, const Seed& seed)
+Page::Page(Instant now, const Crypto& crypto, PageConfig config, const Seed& seed, Browser browser)
     : crypto_(crypto),
       config_(std::move(config)),
       seed_(seed),
       random_(derive_random(crypto, seed, "page")),
-      stream_(client_, *this, {crypto, config_.viewer.channel, true}, shuffled(config_.edges, random_),
-              random_),
+      browser_(std::move(browser)),
+      stream_(client_, *this, {crypto, config_.viewer.channel, config_.viewer.omit_media},
+              shuffled(config_.edges, random_), random_),
       clicked_(now),
       download_(client_.get(now, config_.site, std::string{kPagePath})),
       next_tick_(now + kTick),
@@ -54,6 +55,10 @@ void Page::handle_datagram(Instant now, const Datagram& datagram) {
     return;
   }
   client_.handle_packet(now, datagram);
+  read_responses(now);
+}
+
+void Page::read_responses(Instant now) {
   load(now);
   stream_.read(now);
 }
@@ -69,6 +74,8 @@ void Page::handle_wakeup(Instant now) {
   client_.tick(now);
   if (!viewer_ && now >= code_ready_) start_viewer(now);
   if (now >= loaded_) steer(now);
+  if (splicer_.next_due() == kNever && spliced_.empty() && std::exchange(has_seen_end_, false))
+    events_.emplace_back(Ended{});
   if (now < speak_by_) return;
   events_.emplace_back(RetryLater{.after = 1s});
   speak_by_ = now + 1s - kTick;
@@ -122,9 +129,18 @@ std::string Page::position(Instant now) const {
   return fmt::format("{}={}&{}", rung != kWholeStream ? "switch" : "from", id, choice_.options());
 }
 
+void Page::handle_ladder(std::vector<RungChoice::Offer> rungs, Rung base) {
+  ladder_.clear();
+  for (const RungChoice::Offer& rung : rungs) ladder_.push_back({rung.name, rung.height});
+  choice_.set_ladder(std::move(rungs), base);
+}
+
 void Page::handle_video(Instant now, const Body& body, Duration age, Duration doubt) {
   if (backing_) backing_->take(now, body.rung(), body.whole());
-  if (body.header().size == 0) return;
+  if (body.header().size == 0) {
+    has_seen_end_ = true;
+    return;
+  }
   splicer_.set_fixed_delay(stream_.fixed_delay());
   std::deque<ViewerEvent> versions;
   Unpacker unpacker{versions};
@@ -166,13 +182,14 @@ void Page::start_viewer(Instant now) {
   config.held_back = [this](const Address& to) { return tab_->held_back(to); };
   viewer_.emplace(now, crypto_, config, seed_);
   backing_.emplace(*viewer_);
-  tab_.emplace(*viewer_, config.trackers);
+  tab_ = browser_.open_tab(*viewer_, config.trackers);
 }
 
 // The viewer's stream ends at a break, and the next begins with a keyframe.
 void Page::follow_viewer(Instant now) {
   while (auto event = viewer_->poll_event()) {
     if (std::holds_alternative<Decoded>(*event)) events_.push_back(*event);
+    if (std::holds_alternative<Ended>(*event)) has_seen_end_ = true;
     if (std::holds_alternative<Skipped>(*event)) {
       mesh_follows_.reset();
       mesh_played_ = kLongAgo;

@@ -2,6 +2,7 @@
 
 #include "lab/sim/web/edge_stream.h"
 #include "lab/sim/web/splicer.h"
+#include "lab/sim/web/tcp_client.h"
 #include "lab/sim/webrtc/tab.h"
 #include "viewer/wasm/stream_backing.h"
 
@@ -13,12 +14,23 @@ struct PageConfig {
   std::vector<Address> edges;  // Those in the link.
 };
 
+// What a page gets from its browser. By default that is simulated.
+struct Browser {
+  std::unique_ptr<Client> https = std::make_unique<TcpClient>();
+  std::function<std::unique_ptr<webrtc::BasicTab>(Viewer&, const std::vector<Address>& trackers)> open_tab =
+      [](Viewer& viewer, const std::vector<Address>& trackers) {
+        return std::make_unique<webrtc::Tab>(viewer, trackers);
+      };
+};
+
 // The watch page, from the click on, with an empty cache: web/index.js and web/stream/supply.js, rule for
 // rule. It plays an edge's HTTP stream, loads the viewer behind the first picture, and goes over to the mesh.
 class Page final : public Node, private EdgeStream::Owner {
  public:
-  Page(Instant now, const Crypto& crypto, PageConfig config, const Seed& seed);
+  Page(Instant now, const Crypto& crypto, PageConfig config, const Seed& seed, Browser browser = {});
 
+  // Takes what has come by HTTPS.
+  void read_responses(Instant now);
   void handle_datagram(Instant now, const Datagram& datagram) override;
   void handle_wakeup(Instant now) override;
   void handle_stop(Instant now) override;
@@ -29,13 +41,14 @@ class Page final : public Node, private EdgeStream::Owner {
   // What the person sees, whichever way the video has come.
   [[nodiscard]] std::optional<ViewerEvent> poll_event();
   [[nodiscard]] ViewerStats take_stats() { return viewer_ ? viewer_->take_stats() : ViewerStats{}; }
+  [[nodiscard]] const Ladder& ladder() const {
+    return viewer_ && ladder_.empty() ? viewer_->trackers().level().ladder : ladder_;
+  }
 
  private:
   [[nodiscard]] std::string query(Instant now) const override;
   void handle_video(Instant now, const Body& body, Duration age, Duration doubt) override;
-  void handle_ladder(std::vector<RungChoice::Offer> rungs, Rung base) override {
-    choice_.set_ladder(std::move(rungs), base);
-  }
+  void handle_ladder(std::vector<RungChoice::Offer> rungs, Rung base) override;
 
   void load(Instant now);
   void start_viewer(Instant now);
@@ -51,13 +64,15 @@ class Page final : public Node, private EdgeStream::Owner {
   Random random_;
   std::deque<ViewerEvent> events_;
   std::deque<ViewerEvent> spliced_;
-  Client client_;
+  Browser browser_;
+  Client& client_ = *browser_.https;
   EdgeStream stream_;
   Splicer splicer_{spliced_};
   RungChoice choice_{config_.viewer.rung.max_height};
   std::optional<Viewer> viewer_;
   std::optional<StreamBacking> backing_;
-  std::optional<webrtc::Tab> tab_;
+  std::unique_ptr<webrtc::BasicTab> tab_;
+  Ladder ladder_;
 
   Instant clicked_;
   std::optional<Client::Request> download_;
@@ -69,6 +84,7 @@ class Page final : public Node, private EdgeStream::Owner {
   Instant speak_by_;
   std::optional<SegmentId> last_played_;
   bool stopped_ = false;
+  bool has_seen_end_ = false;
 
   Duration patience_;
   std::optional<SegmentId> mesh_follows_;

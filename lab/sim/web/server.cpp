@@ -28,14 +28,6 @@ std::size_t real_size(ByteView frame) {
   return before + wire::kSegmentHeaderBytes + shape_of(wire::read_header(in)).total_bytes();
 }
 
-Bytes numbered(Message type, std::size_t number, ByteView body = {}) {
-  Bytes rest(2 + body.size());
-  Writer out{rest};
-  out.u16(number);
-  out.bytes(body);
-  return message(type, rest);
-}
-
 }  // namespace
 
 class Server::Stream final : public http::Stream {

@@ -6,8 +6,6 @@
 namespace mixcast::lab::webrtc {
 namespace {
 
-enum Flags : std::uint8_t { kFirst = 1, kLast = 2, kAcknowledgeAtOnce = 4 };
-
 // Of a message, in one of Chromium's packets and in one of ours.
 constexpr std::size_t kBrowserPayload = 1160;
 constexpr std::size_t kNativePayload = kMaxDatagram - kSctpOverhead;
@@ -30,12 +28,12 @@ void Association::send(Instant now, ByteView message, const Transmit& about) {
 }
 
 Bytes Association::receive(Instant now, Reader& in) {
-  const Sack sack{in.u32(), in.u64()};
-  const std::uint32_t abandoned = in.u32();
-  const std::uint32_t number = in.u32();
-  const std::uint8_t flags = in.u8();
-  const ByteView bytes = in.bytes(in.remaining());
+  const Header header = Header::read(in);
+  return receive(now, header, in.bytes(in.remaining()));
+}
 
+Bytes Association::receive(Instant now, const Header& header, ByteView bytes) {
+  const auto& [sack, abandoned, number, flags] = header;
   if (end_ == End::kBrowser) window_.handle_sack(now, sack);
   // A native host's word that it has given a packet up is left out, so its gaps are skipped at once.
   if (number != 0 && (end_ == End::kNativeHost || abandoned >= number)) skip_to(number - 1);
@@ -83,7 +81,7 @@ void Association::write(const Chunk& chunk, std::uint32_t number) {
     out.u64(received_.above);
     out.u32(end_ == End::kBrowser ? told_abandoned_ : UINT32_MAX);
     out.u32(number);
-    out.u8(chunk.flags | (window_.is_small() ? kAcknowledgeAtOnce : 0));
+    out.u8(chunk.flags | (window_.is_small() ? kAcknowledgeAtOnce : 0) | (acknowledges ? kAcknowledges : 0));
     out.bytes(chunk.bytes);
   };
   outbox_.add(route_, Kind::kSctp, std::min(size, kMaxDatagram), fill, chunk.coded);

@@ -10,6 +10,17 @@ namespace mixcast::lab::webrtc {
 class Association {
  public:
   enum class End { kBrowser, kNativeHost };
+  enum Flags : std::uint8_t { kFirst = 1, kLast = 2, kAcknowledgeAtOnce = 4, kAcknowledges = 8 };
+
+  // Of a simulated packet. The chunk's bytes follow.
+  struct Header {
+    Sack sack;
+    std::uint32_t abandoned = 0;
+    std::uint32_t number = 0;  // 0 if there is no chunk.
+    std::uint8_t flags = 0;
+
+    static Header read(Reader& in) { return {{in.u32(), in.u64()}, in.u32(), in.u32(), in.u8()}; }
+  };
 
   Association(End end, Outbox& outbox, const Route& route) : end_(end), outbox_(outbox), route_(route) {}
 
@@ -17,6 +28,7 @@ class Association {
   void send(Instant now, ByteView message, const Transmit& about = {});
   // `in` is past the kind and the connection. Returns the message that the packet completes, or an empty one.
   [[nodiscard]] Bytes receive(Instant now, Reader& in);
+  [[nodiscard]] Bytes receive(Instant now, const Header& header, ByteView bytes);
   // Every 20 ms.
   void tick(Instant now);
   // As Chromium's bufferedAmount, it falls only when nothing is left.

@@ -60,6 +60,11 @@ class Outbox {
     add(route, kind, size, [](Writer&) {});
   }
 
+  // A real packet.
+  void add(const Address& to, ByteView bytes) {
+    packets_.push_back({{to, bytes.size()}, {bytes.begin(), bytes.end()}});
+  }
+
   [[nodiscard]] bool empty() const { return packets_.empty(); }
   [[nodiscard]] Transmit take(ByteSpan buffer) {
     const auto [transmit, bytes] = std::move(packets_.front());

@@ -145,6 +145,10 @@ Records::KeyBlock key_block_of(const SSL* ssl) {
       EVP_PKEY_CTX_add1_tls1_prf_seed(prf.get(), label.data(), static_cast<int>(label.size())) == 1 &&
       EVP_PKEY_CTX_add1_tls1_prf_seed(prf.get(), randoms.data(), randoms.size()) == 1 &&
       EVP_PKEY_derive(prf.get(), keys.data(), &size) == 1);
+  if (SSL_is_server(ssl) == 0) {
+    std::rotate(keys.begin(), keys.begin() + 16, keys.begin() + 32);
+    std::rotate(keys.begin() + 32, keys.begin() + 36, keys.end());
+  }
   return keys;
 }
 
@@ -165,6 +169,14 @@ struct DtlsSession::State {
   std::unique_ptr<SSL, Freed<SSL_free>> ssl;
   std::size_t allowance = kHandshakeAllowance;
 };
+
+DtlsSession DtlsSession::call() {
+  static SSL_CTX* const context = SSL_CTX_new(DTLS_client_method());
+  auto state = std::make_unique<State>(context);
+  SSL_set_options(state->ssl.get(), SSL_OP_NO_QUERY_MTU);
+  SSL_set_connect_state(state->ssl.get());
+  return DtlsSession{std::move(state)};
+}
 
 DtlsSession::DtlsSession(std::unique_ptr<State> state) : state_(std::move(state)) {}
 DtlsSession::DtlsSession(DtlsSession&&) noexcept = default;

@@ -24,6 +24,9 @@ using DatagramSink = std::function<void(ByteView datagram)>;
 
 class DtlsSession {
  public:
+  // The other side, for the lab's clients. It checks no certificate. Its first receive(), of nothing, sends
+  // the hello.
+  static DtlsSession call();
   DtlsSession(DtlsSession&&) noexcept;
   DtlsSession& operator=(DtlsSession&&) noexcept;
   ~DtlsSession();

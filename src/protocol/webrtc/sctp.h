@@ -7,6 +7,9 @@
 #include "base/node.h"
 
 namespace mixcast::rtc {
+namespace sctp {
+class Packet;
+}
 
 // The largest packet, which leaves room in a datagram for DTLS's header, nonce and tag.
 inline constexpr std::size_t kMaxSctpPacket = (kMaxDatagram - 13 - 8 - 16) / 4 * 4;
@@ -39,7 +42,6 @@ class Sctp {
 
  private:
   using Tsn = std::uint32_t;  // Transmission sequence number: one for each DATA chunk.
-  class Packet;
 
   struct Fragment {
     Tsn tsn = 0;
@@ -52,7 +54,7 @@ class Sctp {
   void handle_sack(Reader& in);
   void note_received(Tsn tsn);
   void reassemble(Fragment fragment, const Deliver& deliver);
-  void add_acknowledgements(Packet& packet);
+  void add_acknowledgements(sctp::Packet& packet);
 
   std::optional<std::uint32_t> peer_tag_;
   Tsn next_tsn_ = 1;

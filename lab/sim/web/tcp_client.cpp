@@ -1,4 +1,4 @@
-#include "lab/sim/web/client.h"
+#include "lab/sim/web/tcp_client.h"
 
 #include <algorithm>
 
@@ -6,7 +6,7 @@
 
 namespace mixcast::lab::web {
 
-Client::Request Client::get(Instant now, const Address& server, std::string target) {
+TcpClient::Request TcpClient::get(Instant now, const Address& server, std::string target) {
   const auto idle = std::ranges::find_if(connections_, [&](const auto& each) {
     return each.second.server == server && each.second.target.empty() && !each.second.tcp.closed();
   });
@@ -17,13 +17,13 @@ Client::Request Client::get(Instant now, const Address& server, std::string targ
   return request;
 }
 
-void Client::close(Request request) {
+void TcpClient::close(Request request) {
   Connection& connection = connections_.at(request);
   connection.abandoned = true;
   connection.tcp.abort();
 }
 
-std::optional<Bytes> Client::read(Request request) {
+std::optional<Bytes> TcpClient::read(Request request) {
   std::deque<Bytes>& response = connections_.at(request).response;
   if (response.empty()) return has_failed(request) ? std::optional{message(Message::kEnd)} : std::nullopt;
   Bytes next = std::move(response.front());
@@ -31,7 +31,7 @@ std::optional<Bytes> Client::read(Request request) {
   return next;
 }
 
-void Client::handle_packet(Instant now, const Datagram& packet) {
+void TcpClient::handle_packet(Instant now, const Datagram& packet) {
   Reader in{packet.bytes.subspan(1)};
   const Request request = in.u16();
   const auto [found, is_unknown] = connections_.try_emplace(request, packet.from, Tcp{packet.from, request});
@@ -51,11 +51,11 @@ void Client::handle_packet(Instant now, const Datagram& packet) {
   }
 }
 
-void Client::tick(Instant now) {
+void TcpClient::tick(Instant now) {
   for (auto& [request, connection] : connections_) connection.tcp.tick(now);
 }
 
-std::optional<Transmit> Client::poll_transmit(Instant now, ByteSpan buffer) {
+std::optional<Transmit> TcpClient::poll_transmit(Instant now, ByteSpan buffer) {
   for (auto next = connections_.begin(); next != connections_.end();) {
     if (const auto transmit = next->second.tcp.poll_transmit(now, buffer)) return transmit;
     next = next->second.abandoned ? connections_.erase(next) : std::next(next);
@@ -63,14 +63,14 @@ std::optional<Transmit> Client::poll_transmit(Instant now, ByteSpan buffer) {
   return std::nullopt;
 }
 
-Client::Request Client::open(Instant now, const Address& server) {
+TcpClient::Request TcpClient::open(Instant now, const Address& server) {
   const Request request = ++opened_;
   connections_.try_emplace(request, server, Tcp{server, request})
       .first->second.tcp.send(now, message(Message::kSyn), 1);
   return request;
 }
 
-void Client::send_request(Instant now, Connection& connection) {
+void TcpClient::send_request(Instant now, Connection& connection) {
   if (connection.secured && !connection.target.empty())
     connection.tcp.send(now, message(Message::kRequest, bytes_of(connection.target)), kRequestBytes);
 }
