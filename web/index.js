@@ -15,6 +15,7 @@ import { Supply } from "./stream/supply.js";
 const FRESH_ANSWER_MS = 4000; // An answer of the site's that comes sooner after the end may be from before it.
 const LAST_VIDEO_MS = 6000; // A viewer that joins sooner after the end would play its last seconds again.
 const RETRY_MS = 1000; // After a viewer has broken, as when its files could not be fetched.
+const REST_AFTER_MS = 10_000; // Of showing the past.
 const HLS_AFTER_MS = 5000; // For the verified ways to be tried, and between two tries of HLS.
 
 const link = parseLink(location.hash);
@@ -38,6 +39,7 @@ let hls = null; // Its player, while that is on the screen. The verified ways go
 let endedAt = null; // When the end was last heard of.
 let playedOutAt = -Infinity; // When a viewer last told of it.
 let videoAt = -Infinity; // When video last came.
+let isResting = false; // It takes no live video.
 let siteIsBehind = false; // Video has begun since it said "ended".
 
 // The audience spreads over the link's edges. The page's own site comes first if it is one of them, and else after them.
@@ -60,6 +62,18 @@ function considerRewind() {
     screen.rewind = new Rewind(screen, byId("screen"), link, linkedSites());
     screen.refresh();
   });
+}
+
+// A page that shows the past and passes nothing on has no use for live video.
+function considerRest() {
+  const mayRest = screen.rewind?.awayMs > REST_AFTER_MS;
+  if (mayRest && supply && (!sharing.checked || supply.isConfined)) {
+    isResting = true;
+    leave();
+  } else if (isResting && !mayRest) {
+    isResting = false;
+    if (endedAt === null) supply = openSupply();
+  }
 }
 
 // A phone pays for upload with its battery and its data plan, and is cut off in the background.
@@ -158,6 +172,7 @@ function followHls() {
 function steer() {
   if (hls) followHls();
   considerRewind();
+  considerRest();
   if (!supply) return;
   if (!peer && canRun() && performance.now() - brokeAt > RETRY_MS && (screen.player.showing || supply.hasNoHeadStart)) joinMesh();
   const wish = (supply.wish = screen.player.wish);
@@ -180,7 +195,7 @@ function handleEvent(event) {
   }
   if (event.ended && !siteIsBehind && now - videoAt > LAST_VIDEO_MS) sayEnded();
   const mayGoOn = !event.ended || link.trackers.length > 1;
-  if (!supply && mayGoOn && now - playedOutAt > LAST_VIDEO_MS) {
+  if (!supply && !isResting && mayGoOn && now - playedOutAt > LAST_VIDEO_MS) {
     supply = openSupply();
     screen.player.reopen();
   }

@@ -1,6 +1,9 @@
 /** What the fan sees. */
 export type PlayerState =
   | "live"
+  // The past, during the event and after it.
+  | "rewound"
+  | "replay"
   // The fan has chosen the quality "audio".
   | "listening"
   | "paused"
@@ -33,6 +36,8 @@ export interface MixcastPlayerEventMap extends HTMLElementEventMap {
   infochange: Event;
   /** `quality`, `rung`, `language`, `captions` or one of their lists has changed. */
   trackchange: Event;
+  /** `currentTime`, `seekableFrom` or `duration` has changed. */
+  timeupdate: Event;
 }
 
 /** Changes take effect, and show in the properties, a moment later. */
@@ -63,8 +68,13 @@ export class MixcastPlayer extends HTMLElement {
   readonly eventTitle: string;
   /** Null if the page's site does not count them. */
   readonly viewers: number | null;
+  /** Whole seconds since the event began. Set it to seek, or to Infinity for live. All three are null until rewind is on offer. */
+  currentTime: number | null;
+  readonly seekableFrom: number | null;
+  /** The time of live, or of the event's end. */
+  readonly duration: number | null;
 
-  /** Goes back to live. */
+  /** Resumes where it paused. Without rewind, it goes back to live. */
   play(): void;
   pause(): void;
 

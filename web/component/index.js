@@ -2,9 +2,11 @@
 // So the viewer is always of the mesh's version, and no site has to serve WebAssembly or loosen its script policy.
 
 const TRACKS = { quality: "auto", rung: "", language: "", captions: "off", qualities: [], languages: [], captionChannels: [] };
-const UNKNOWN = { state: "joining", paused: false, muted: false, volume: 1, title: "", viewers: null, ...TRACKS };
+const TIMES = { seekableFrom: null, currentTime: null, duration: null };
+const UNKNOWN = { state: "joining", paused: false, muted: false, volume: 1, title: "", viewers: null, ...TRACKS, ...TIMES };
 const EVENTS = { state: "statechange", muted: "volumechange", volume: "volumechange", title: "infochange", viewers: "infochange" };
 for (const name of Object.keys(TRACKS)) EVENTS[name] = "trackchange";
+for (const name of Object.keys(TIMES)) EVENTS[name] = "timeupdate";
 const STYLE = ":host { display: block; aspect-ratio: 16 / 9; background: #000; } :host([hidden]) { display: none; } iframe { display: block; width: 100%; height: 100%; border: 0; }";
 
 const LOAD_LIMIT_MS = 20_000;
@@ -65,6 +67,10 @@ export class MixcastPlayer extends (globalThis.HTMLElement ?? Object) {
   set language(language) { this.#ask({ language }); }
   get captions() { return this.#report.captions; }
   set captions(captions) { this.#ask({ captions }); }
+  get currentTime() { return this.#report.currentTime; }
+  set currentTime(currentTime) { this.#ask({ currentTime }); }
+  get seekableFrom() { return this.#report.seekableFrom; }
+  get duration() { return this.#report.duration; }
   get rung() { return this.#report.rung; }
   get qualities() { return this.#report.qualities; }
   get languages() { return this.#report.languages; }

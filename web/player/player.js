@@ -22,10 +22,12 @@ export class LivePlayer {
   #wakeLock = new ScreenWakeLock();
   #captions = new Captions();
   #needs = new ScreenNeeds();
-  #audience = { language: "", onPicture: (picture) => this.#captions.add(picture) };
+  #audience = { language: "", onPicture: (picture) => this.#captions.add((this.#newestPicture = picture)) };
   #screen;
   #open;
   #openPast = null;
+  #newestPicture;
+  #unshownMs = 0; // When the player last stopped.
   #player;
   #reserveMs = STEADY_RESERVE_MS;
 
@@ -76,6 +78,12 @@ export class LivePlayer {
   // The number of the last live segment that it has had, or -1.
   get liveId() {
     return this.#gate.newestId;
+  }
+
+  // How much video it has had beyond the picture on the screen.
+  get unshownMs() {
+    const ms = this.#newestPicture?.dts - this.#player.shownPts;
+    return Number.isNaN(ms) ? this.#unshownMs : Math.max(0, ms);
   }
 
   // The picture's width and height.
@@ -148,6 +156,7 @@ export class LivePlayer {
   #obey() {
     const { paused, muted, volume } = this.controls;
     this.#audience.language = this.controls.language;
+    this.#unshownMs = this.unshownMs;
     if (paused) this.#player.stop();
     this.#player.setVolume(muted ? 0 : volume);
     this.#setReserve();

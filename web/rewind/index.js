@@ -13,7 +13,7 @@ import { Timeline } from "./timeline.js";
  * @property {{paused: boolean, quality: string, set(changes: {paused: boolean}): void}} controls
  * @property {import("./rung_gauge.js").Wish} wish
  * @property {boolean} showing
- * @property {number} bufferS
+ * @property {number} unshownMs
  * @property {number} liveId
  * @property {(open: (() => ReadableStream) | null) => void} playPast
  * @typedef {{player: Player, rung: string, event: {edges?: string[], rewind?: {edges?: string[]}}, refresh(): void}} Screen As in screen.js.
@@ -23,7 +23,7 @@ const TICK_MS = 100;
 // How often the head is fetched. A page that shows no timeline does not fetch it.
 const REFRESH_MS = { soon: 2000, playing: 5000, seldom: 30_000 };
 const NEAR_LIVE_MS = 4000; // The newest slice is not complete yet.
-const HELD_BACK_MS = 100; // By the demuxer, and in the player's last refresh.
+const HELD_BACK_MS = 200; // By the demuxer, and since pictures come out of order.
 const NO_ENTRY = "the replay needs a ticket that is valid, and not in use by another viewer";
 
 export class Rewind {
@@ -37,7 +37,7 @@ export class Rewind {
   #liveState = "joining";
   #liveStateAt = 0; // When that last changed.
   #quality = "auto"; // For which the playback was begun.
-  #heldMs = 0; // By the player, when it last showed a picture.
+  #leftLiveAt = 0;
   #unpausedAt = uptime();
   #hasPlayed = false;
 
@@ -64,6 +64,23 @@ export class Rewind {
     }, TICK_MS);
   }
 
+  /** For how long the player has shown the past. */
+  get awayMs() {
+    return this.#playback ? uptime() - this.#leftLiveAt : 0;
+  }
+
+  /** For <mixcast-player>, in whole seconds since the event began. */
+  get times() {
+    const { head, range } = this.#archive;
+    const [seekableFrom, currentTime, duration] = [range.fromMs, this.#playback?.positionMs ?? range.toMs, range.toMs].map((ms) => Math.floor((ms - head.began_ms) / 1000));
+    return this.#mode === "hidden" ? {} : { seekableFrom, currentTime, duration };
+  }
+
+  /** @param {number} seconds Since the event began. */
+  seekTo(seconds) {
+    if (this.#mode !== "hidden") this.#seek(this.#archive.head.began_ms + 1000 * seconds);
+  }
+
   /** @type {(live: Status) => Status} What the screen shows in place of the viewer's status. */
   statusFor(live) {
     if (live.state !== this.#liveState) [this.#liveState, this.#liveStateAt] = [live.state, uptime()];
@@ -82,11 +99,14 @@ export class Rewind {
     return this.#liveState === "refused" ? "hidden" : "live";
   }
 
+  get #heldMs() {
+    return this.#screen.player.unshownMs + HELD_BACK_MS;
+  }
+
   #steer() {
     const { player } = this.#screen;
     const { paused, quality } = player.controls;
     this.#refreshHead();
-    if (player.showing) this.#heldMs = 1000 * player.bufferS + HELD_BACK_MS;
     if (!paused) this.#unpausedAt = uptime();
     if (paused && this.#mode === "live" && player.liveId >= 0) this.#keepPlace(player.liveId);
     if (this.#mode === "ended" && player.liveId < 0 && !this.#hasPlayed) this.#seek(-Infinity);
@@ -132,7 +152,7 @@ export class Rewind {
   #play(start) {
     const { player, rung } = this.#screen;
     if (!start && !this.#playback) return;
-    if (!this.#playback) this.#gauge = new RungGauge(rung);
+    if (!this.#playback) [this.#gauge, this.#leftLiveAt] = [new RungGauge(rung), uptime()];
     this.#playback?.close();
     const playback = (this.#playback = start && new Playback(this.#archive, this.#gauge, start, () => player.wish));
     player.playPast(playback && (() => playback.open()));

@@ -27,6 +27,8 @@ export class Playback {
   #segments = [];
   /** @type {{controller: ReadableStreamDefaultController, next: number, fromMs: number} | null} */
   #player = null;
+  /** @type {number | null} The birth of the last segment that the player has had since a pause. */
+  #fedMs = null;
   #paused = false;
   #advancedAt = Infinity; // The clock starts when the player first asks.
   #stalledMs = 0;
@@ -63,8 +65,8 @@ export class Playback {
 
   /** @type {(paused: boolean, heldMs: number) => void} `heldMs` is what the player has taken, and not shown. */
   setPaused(paused, heldMs) {
-    if (paused && !this.#paused && !this.#start) this.#moveTo(this.positionMs - heldMs);
-    if (paused) [this.#player, this.#advancedAt] = [null, Infinity];
+    if (paused && this.#fedMs !== null) this.#moveTo(this.#fedMs - heldMs);
+    if (paused) [this.#player, this.#advancedAt, this.#fedMs] = [null, Infinity, null];
     this.#paused = paused;
   }
 
@@ -122,7 +124,7 @@ export class Playback {
     if (player.next < 0) [player.next, player.fromMs] = [this.#keyframeBefore(this.positionMs), this.positionMs - 2 * TICK_MS];
     for (; this.#segments[player.next]?.bornMs <= this.positionMs; ++player.next) {
       const { media, bornMs, rung } = this.#segments[player.next];
-      this.rung = rung;
+      [this.rung, this.#fedMs] = [rung, bornMs];
       player.controller.enqueue(Object.assign(media.subarray(), { bornAt: now, repeated: bornMs < player.fromMs, audioOnly: rung === AUDIO_RUNG }));
     }
   }

@@ -28,7 +28,7 @@ const STYLE = `
   #timeline::-moz-range-thumb { width: 14px; height: 14px; border: 0; border-radius: 50%; background: var(--played); }
   .screen { --played: #fff; }
   [data-past="live"] { --played: #e5273c; }
-  #aim, #not-live { position: absolute; padding: 2px 10px; border-radius: 6px; background: #000b; color: #fff; font-size: 13px; white-space: nowrap; pointer-events: none; }
+  #aim, #not-live { position: absolute; padding: 2px 10px; border-radius: 6px; background: #000d; color: #fff; font-size: 13px; white-space: nowrap; pointer-events: none; }
   #aim { bottom: 26px; left: clamp(24px, var(--at), 100% - 24px); translate: -50%; }
   #not-live { top: 10px; left: 10px; color: var(--amber); font-weight: 600; }
   .embedded .screen:not(.idle) #not-live { top: 72px; }
