@@ -65,10 +65,11 @@ void Splicer::advance(Instant now) {
 }
 
 const Splicer::Queued* Splicer::cut_point() const {
-  for (auto each = queue_.rbegin(); each != queue_.rend(); ++each) {
-    if (each->second.played.segment.keyframe && !each->second.from_mesh) return &each->second;
+  const Queued* point = nullptr;
+  for (const auto& [key, each] : queue_) {
+    if (each.played.segment.keyframe && !each.from_mesh) point = &each;
   }
-  return nullptr;
+  return point;
 }
 
 Duration Splicer::until_cut(Instant now) const {
