@@ -12,6 +12,8 @@ namespace {
 constexpr double kStretch = 0.08;
 // At the deadline, a missing segment holds up the next for this long, which still leaves that one on time.
 constexpr Duration kGrace = 160ms;
+// For a full downlink to drain, and for three round trips in a new rung.
+constexpr Duration kSwitchWait = 1500ms;
 // Later than this, a segment is old video.
 constexpr Duration kLatest = 300ms;
 // Whatever the clock may be slow by beyond this comes off the longest delay.
@@ -234,6 +236,15 @@ void Playback::try_to_switch(Instant now, EventTime clock) {
   }
 }
 
+// To play past the last switch point of a rung that has been left would lose all up to the next.
+Duration Playback::due_age(const HeldSegment& next) const {
+  if (playing_ && next.header().id != cursor_ && !numbers_jump(next)) return deadline() + kGrace;
+  if (next_store_ == nullptr || !next.header().keyframe || next.born() + kSameBirth < waits_at_ ||
+      next.born() - kSameBirth > waits_at_)
+    return delay_;
+  return std::min(delay_ + kSwitchWait, deadline() + kGrace);
+}
+
 // Whether it moved on.
 bool Playback::step(Instant now, EventTime clock) {
   if (next_store_ != nullptr && playing_) try_to_switch(now, clock);
@@ -250,7 +261,7 @@ bool Playback::step(Instant now, EventTime clock) {
   // A run begins with a keyframe, which may well be decoded after its successors.
   const bool before_run = cursor_ < run_ && unpacker_.next() <= run_;
   if (playing_ && (before_run || (ends && cursor_ < run_)) && run_ <= id && age >= delay_) skip_to(now, run_);
-  const Duration due = !playing_ || id == cursor_ || numbers_jump(*segment) ? delay_ : deadline() + kGrace;
+  const Duration due = due_age(*segment);
   const Duration oldest = std::min(std::max(deadline(), hurries(now) ? kLongestWait : 0ms),
                                    longest_ - segment->body()->waited()) +
                           kLatest;

@@ -29,6 +29,8 @@ class Playback {
   static constexpr Duration kLongestWait = 4800ms;
   // In step, a joiner begins at most this far ahead of the others. A short delay then costs it no wait.
   static constexpr Duration kLongestLead = 1500ms;
+  // By so much the births of one switch point's pieces may differ between rungs.
+  static constexpr Duration kSameBirth = 100ms;
 
   Playback(Instant silent_since, const Store& store, std::deque<ViewerEvent>& events);
 
@@ -62,6 +64,8 @@ class Playback {
   void aim_at(const Store* store, SwitchReason reason = {}, Duration patience = {});
   // The birth of the last switch point that it has yet to play, and holds all segments before. Or kNever.
   [[nodiscard]] Instant last_switch_point_in_reach() const;
+  // At the switch point that was born then, the picture waits a while for the store that it aims at.
+  void wait_at(Instant switch_point) { waits_at_ = switch_point; }
   // A delay that it moves up to for the time being, however well the segments come.
   void set_reserve(Duration reserve) { reserve_ = reserve; }
   [[nodiscard]] bool has_reserve() const { return delay_ >= std::min(reserve_, target()) * 7 / 8; }
@@ -111,6 +115,7 @@ class Playback {
   [[nodiscard]] bool hurries(Instant now) const;
   void hurry(Instant now);
   void try_to_switch(Instant now, EventTime clock);
+  [[nodiscard]] Duration due_age(const HeldSegment& next) const;
   bool step(Instant now, EventTime clock);
   void play(Instant now, const HeldSegment& segment, Duration age, Instant latest);
   void skip_to(Instant now, SegmentId next);
@@ -120,6 +125,7 @@ class Playback {
   const Store* next_store_ = nullptr;
   SwitchReason switch_reason_{};
   Duration switch_patience_{};
+  Instant waits_at_ = kNever;
   Duration reserve_{};
   std::deque<ViewerEvent>& events_;
   Unpacker unpacker_{events_};
