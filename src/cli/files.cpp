@@ -12,6 +12,7 @@
 #include "origin/export/export.h"
 #include "origin/export/rung_picker.h"
 #include "origin/export/stored_takes.h"
+#include "origin/past/site_export.h"
 
 namespace mixcast {
 namespace {
@@ -19,6 +20,7 @@ namespace {
 struct ArchiveFlags {
   Path data;
   Path out;
+  Path site;
   Excerpt excerpt;
   std::string take;
   std::string rung;
@@ -108,7 +110,10 @@ Result<> write_out(const StreamPlayer& whole, EventTime last_born, const Archive
     return played;
   };
   const StreamPlayer& play = rung.empty() ? whole : one_rung;
-  return (flags.out.empty() ? play(print_media) : export_recording(play, flags.out, !rung.empty()))
+  const auto names = rung.empty() ? rung_names_at(flags.data, last_born) : std::vector<std::string>{};
+  return (!flags.site.empty() ? past::export_site(play, names, flags.site)
+          : flags.out.empty() ? play(print_media)
+                              : export_recording(play, flags.out, !rung.empty()))
       .and_then([&] { return weigh("export", missing, flags); });
 }
 
@@ -125,7 +130,8 @@ Result<> export_take(const ArchiveFlags& flags) {
 Result<> export_excerpt(const ArchiveFlags& flags) {
   return Recording::open(flags.data, flags.excerpt).and_then([&](Recording recording) {
     const auto play = [&](const SegmentVisitor& visit) {
-      return recording.play(visit, flags.out.empty() ? joiner::Stamps::kAsRead : joiner::Stamps::kContinued);
+      return recording.play(visit, flags.out.empty() && flags.site.empty() ? joiner::Stamps::kAsRead
+                                                                           : joiner::Stamps::kContinued);
     };
     const Result<> written =
         write_out(play, recording.clips().empty() ? EventTime::max() : recording.clips().back().born, flags);
@@ -169,6 +175,9 @@ void add_export_flags(CLI::App& command, ArchiveFlags& flags) {
       .add_option("--out", flags.out,
                   "A new .mp4, .mkv, .mov or .ts file, with breaks closed up; all but .ts need FFmpeg")
       ->type_name("FILE");
+  command.add_option("--site", flags.site, "A new folder with HLS and a player, for any web host")
+      ->type_name("DIR")
+      ->excludes("--out");
   command
       .add_option("--event", flags.excerpt.event,
                   "Only this event: its number in 'archive events', or 'last'")
