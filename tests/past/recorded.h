@@ -44,7 +44,7 @@ struct Recorded {
     return past::verify_head(key.channel, source->fetch_head("", {}).file).value();
   }
   [[nodiscard]] std::optional<past::Slice> slice(const past::SliceName& name) const {
-    return past::verify_slice(key.channel, name, source->fetch_slice("", name, {}).file);
+    return past::verify_slice(key.channel, name, source->fetch_slice("", name, {}, {}).file);
   }
   [[nodiscard]] std::optional<past::Slice> slice_at(Duration offset, const std::string& rung = "r0") const {
     return slice({head().event, rung, past::slot_at(kShowBegins + offset)});

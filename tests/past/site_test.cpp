@@ -18,14 +18,22 @@ constexpr std::size_t kSliceBytes = 100'000;
 
 struct CountingSource : Source {
   std::atomic<int> fetches = 0;
+  std::future<bool> verdict;  // If set, the next slice arrives in parts, and this says whether it is true.
 
   Answer fetch_head(const std::string&, const std::stop_token&) override {
     return {Answer::Kind::kFound, "head", false,
             Head{.event = "1", .from = kShowBegins, .to = kShowBegins + 1h, .rungs = {{"r0"}}}};
   }
-  Answer fetch_slice(const std::string&, const SliceName&, const std::stop_token&) override {
+  Answer fetch_slice(const std::string&, const SliceName&, const std::stop_token&,
+                     const http::Client::Progress& progress) override {
     ++fetches;
-    return {Answer::Kind::kFound, std::string(kSliceBytes, 'x'), true};
+    const std::string file(kSliceBytes, 'x');
+    if (!verdict.valid()) return {Answer::Kind::kFound, file, true};
+    progress(file.substr(0, kSliceBytes / 2), kSliceBytes);
+    progress(file, kSliceBytes);
+    return verdict.wait_for(1min) == std::future_status::ready && verdict.get()
+               ? Answer{Answer::Kind::kFound, file, true}
+               : Answer{};
   }
 };
 
@@ -68,6 +76,22 @@ TEST_F(PastSite, ACrowdThatWantsOneSliceCausesOneFetch) {
   EXPECT_EQ(response.cache, "public, max-age=86400, immutable");
   EXPECT_TRUE(response.is_bulk);
   EXPECT_EQ(source->fetches, 1);
+}
+
+TEST_F(PastSite, ASliceIsPassedOnAsItArrivesButIsWholeOnlyOnceVerified) {
+  for (const bool is_true : {true, false}) {
+    std::promise<bool> verdict;
+    source->verdict = verdict.get_future();
+    const http::Response response = get(slice_at(is_true ? 0s : 1min));
+    const http::ArrivingBody& body = *response.shared_body->arriving;
+    EXPECT_EQ(body.ready, kSliceBytes / 2);
+    verdict.set_value(is_true);
+    for (const Instant limit = host_now() + 1min;
+         !body.failed && body.ready < kSliceBytes && host_now() < limit;)
+      std::this_thread::sleep_for(1ms);
+    EXPECT_EQ(body.failed, !is_true);
+    EXPECT_EQ(body.bytes.substr(0, body.ready), std::string(is_true ? kSliceBytes : kSliceBytes / 2, 'x'));
+  }
 }
 
 TEST_F(PastSite, ANameOutsideTheHeadCausesNoFetchAndIsNotCached) {

@@ -113,6 +113,11 @@ std::string sign_slice(const EventKey& key, const SliceName& name, const Slice& 
   return file;
 }
 
+std::optional<bool> claims_to_be_final(std::string_view beginning) {
+  constexpr std::size_t kFlagAt = 4 + kSliceFieldBytes - 1;
+  return beginning.size() > kFlagAt ? std::optional{beginning[kFlagAt] != 0} : std::nullopt;
+}
+
 std::optional<Head> verify_head(const ChannelId& channel, std::string_view file) {
   Reader in{bytes_of(file)};
   const auto index = verify_index(channel, kHeadName, in);

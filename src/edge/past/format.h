@@ -63,6 +63,9 @@ struct Head {
 [[nodiscard]] std::optional<Slice> verify_slice(const ChannelId& channel, const SliceName& name,
                                                 std::string_view file);
 
+// What a slice says of itself, by its first bytes. Nothing while those are too few.
+[[nodiscard]] std::optional<bool> claims_to_be_final(std::string_view beginning);
+
 // `index` with its size and its signature, as both files begin.
 [[nodiscard]] std::string sign_index(const EventKey& key, std::string_view name, ByteView index);
 

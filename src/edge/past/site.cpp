@@ -12,7 +12,7 @@ constexpr Duration kIdlePeriod = 2s;
 constexpr Duration kOldestHead = 1s;
 
 http::Response later(std::string_view why, int status = 503) {
-  return {.status = status, .body = fmt::format("{}\n", why), .hold = 2s, .recheck = 20ms};
+  return {.status = status, .body = fmt::format("{}\n", why), .hold = 2s, .recheck = 10ms};
 }
 
 http::Response found(const Store::File& file, std::string cache) {
@@ -85,6 +85,7 @@ http::Response Site::serve_slice(Instant now, const std::string& folder, const S
   http::Response response =
       found(entry.file, entry.expires == kNever ? fmt::format("public, max-age={}, immutable", lifetime / 1s)
                                                 : "public, max-age=5");
+  response.shared_body->arriving = entry.arriving;
   response.is_bulk = true;
   return response;
 }

@@ -3,6 +3,7 @@
 #include <stop_token>
 
 #include "edge/past/format.h"
+#include "platform/http/client.h"
 
 namespace mixcast::past {
 
@@ -25,8 +26,10 @@ class Source {
  public:
   virtual ~Source() = default;
   [[nodiscard]] virtual Answer fetch_head(const std::string& folder, const std::stop_token& stop) = 0;
+  // `progress` may get the file as it arrives, before it is verified.
   [[nodiscard]] virtual Answer fetch_slice(const std::string& folder, const SliceName& name,
-                                           const std::stop_token& stop) = 0;
+                                           const std::stop_token& stop,
+                                           const http::Client::Progress& progress) = 0;
 };
 
 }  // namespace mixcast::past

@@ -50,16 +50,43 @@ Store::Entry Store::slice(Instant now, const std::string& folder, const SliceNam
     if (now < found->second->second.expires) return found->second->second;
     drop(found->second);
   }
-  if (fetches_.size() < kMostFetches && !fetches_.contains(key))
-    fetches_[key] =
-        in_background([this, folder, name] { return source_->fetch_slice(folder, name, stop_.get_token()); });
-  return {};
+  if (fetches_.size() < kMostFetches && !fetches_.contains(key)) {
+    Fetch& fetch = fetches_[key];
+    fetch.answer =
+        in_background([this, body = fetch.body, folder, name] { return fetch_into(*body, folder, name); });
+  }
+  const auto fetch = fetches_.find(key);
+  if (fetch == fetches_.end() || fetch->second.body->ready == 0) return {};
+  const std::shared_ptr<const http::ArrivingBody> body = fetch->second.body;
+  const std::optional<bool> is_final =
+      claims_to_be_final(std::string_view{body->bytes}.substr(0, body->ready));
+  if (!is_final) return {};
+  return {Kind::kFound, {body, &body->bytes}, *is_final ? kNever : now, body.get()};
+}
+
+// Viewers get a slice as it arrives, and verify it themselves. Its last byte waits until it has been verified
+// here, so that no cache between us and them keeps a forged one.
+Answer Store::fetch_into(http::ArrivingBody& body, const std::string& folder, const SliceName& name) const {
+  const auto pass_on = [&](std::string_view so_far, std::size_t size) {
+    if (so_far.size() == size) return;
+    if (body.ready == 0) body.bytes.resize(size);
+    std::ranges::copy(so_far.substr(body.ready), body.bytes.data() + body.ready);
+    body.ready = so_far.size();
+  };
+  Answer answer = source_->fetch_slice(folder, name, stop_.get_token(), pass_on);
+  if (answer.kind != Kind::kFound || body.ready == 0) {
+    body.failed = true;
+  } else {
+    std::ranges::copy(std::string_view{answer.file}.substr(body.ready), body.bytes.data() + body.ready);
+    body.ready = answer.file.size();
+  }
+  return answer;
 }
 
 void Store::collect_slices(Instant now) {
   for (auto& [key, fetch] : fetches_) {
-    if (!is_done(fetch)) continue;
-    Answer answer = fetch.get();
+    if (!is_done(fetch.answer)) continue;
+    Answer answer = fetch.answer.get();
     const Instant expires =
         answer.is_final ? kNever : now + (answer.kind == Kind::kFound ? kProvisionalFor : kRetryAfter);
     entries_.emplace_front(
@@ -68,7 +95,7 @@ void Store::collect_slices(Instant now) {
     bytes_ += cost_of(entries_.front().second);
     while (bytes_ > most_bytes_ && entries_.size() > 1) drop(std::prev(entries_.end()));
   }
-  std::erase_if(fetches_, [](const auto& each) { return !each.second.valid(); });
+  std::erase_if(fetches_, [](const auto& each) { return !each.second.answer.valid(); });
 }
 
 void Store::drop(Entries::iterator entry) {

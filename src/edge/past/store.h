@@ -17,6 +17,7 @@ class Store {
     Answer::Kind kind = Answer::Kind::kLater;
     File file;
     Instant expires = kNever;
+    const http::ArrivingBody* arriving = nullptr;  // If `file` is still on its way.
   };
 
   static constexpr std::size_t kMemoryBytes = 256 << 20;
@@ -40,7 +41,13 @@ class Store {
 
  private:
   using Entries = std::list<std::pair<std::string, Entry>>;
+  struct Fetch {
+    std::shared_ptr<http::ArrivingBody> body = std::make_shared<http::ArrivingBody>();
+    std::future<Answer> answer;
+  };
 
+  [[nodiscard]] Answer fetch_into(http::ArrivingBody& body, const std::string& folder,
+                                  const SliceName& name) const;
   void collect_slices(Instant now);
   void drop(Entries::iterator entry);
 
@@ -56,7 +63,7 @@ class Store {
   std::size_t bytes_ = 0;
   std::stop_source stop_;
   std::future<Answer> head_fetch_;
-  std::map<std::string, std::future<Answer>> fetches_;
+  std::map<std::string, Fetch> fetches_;
 };
 
 }  // namespace mixcast::past

@@ -9,7 +9,7 @@ namespace {
 using Kind = Answer::Kind;
 
 constexpr Duration kHeadPatience = 1500ms;
-constexpr Duration kSlicePatience = 10s;
+constexpr Duration kSlicePatience = 3s;  // An origin holds a request for up to 2 s.
 constexpr Duration kLongestQuiet = 2s;
 // While another origin answers.
 constexpr Duration kRestAfterFailure = 30s;
@@ -43,12 +43,13 @@ class Upstream final : public Source {
     return best;
   }
 
-  Answer fetch_slice(const std::string& folder, const SliceName& name, const std::stop_token& stop) override {
+  Answer fetch_slice(const std::string& folder, const SliceName& name, const std::stop_token& stop,
+                     const http::Client::Progress& progress) override {
     std::call_once(opened_, [&] { open_cache(); });
     const std::string key = name.to_string();
     if (auto file = disk_ ? disk_->get(key) : std::nullopt; file && verify_slice(channel_, name, *file))
       return {Kind::kFound, std::move(*file), true};
-    http::Client::Answer got = get(leader_, folder + key, kSlicePatience, stop);
+    http::Client::Answer got = get(leader_, folder + key, kSlicePatience, stop, progress);
     const std::optional<Slice> slice = verify_slice(channel_, name, got.body);
     if (!slice) return {got.status == 404 ? Kind::kAbsent : Kind::kLater};
     if (disk_ && slice->is_final) disk_->put(key, got.body);
@@ -71,9 +72,9 @@ class Upstream final : public Source {
 
   // The status is 0 if no answer came.
   http::Client::Answer get(std::size_t origin, const std::string& path, Duration patience,
-                           const std::stop_token& stop) {
+                           const std::stop_token& stop, const http::Client::Progress& progress = {}) {
     std::unique_ptr<http::Client> client = take_client(origin);
-    auto answer = client ? client->get(path, kMaxSliceBytes, patience, stop) : fail("no client");
+    auto answer = client ? client->get(path, kMaxSliceBytes, patience, stop, progress) : fail("no client");
     if (!answer) return {};
     const std::scoped_lock lock{mutex_};
     idle_.push_back({origin, host_now(), std::move(client)});

@@ -43,8 +43,8 @@ class ArchiveSource final : public Source {
     return {Kind::kFound, sign_head(options_.key, head), false, head};
   }
 
-  Answer fetch_slice(const std::string& /*folder*/, const SliceName& name,
-                     const std::stop_token& stop) override {
+  Answer fetch_slice(const std::string& /*folder*/, const SliceName& name, const std::stop_token& stop,
+                     const http::Client::Progress& /*progress*/) override {
     const std::shared_ptr<const View> held = view();
     const auto& [map, head] = *held;
     if (!head.covers(name)) return {Kind::kAbsent};

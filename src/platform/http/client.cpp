@@ -89,7 +89,8 @@ class Client::Connection {
   }
 
   Result<Answer> exchange(Question request, std::size_t max_bytes, Duration patience,
-                          const std::stop_token& stop) {
+                          const std::stop_token& stop, Progress progress = {}) {
+    progress_ = std::move(progress);
     request.set(beast::http::field::host, authority_);
     request.prepare_payload();
     Reply response;
@@ -119,16 +120,22 @@ class Client::Connection {
     stream_->next_layer().expires_after(patience);
     if (fresh) co_await connect(patience);
     if (secure_) {
-      co_await ask(*stream_, request, response);
+      co_await ask(*stream_, request, response, patience);
     } else {
-      co_await ask(stream_->next_layer(), request, response);
+      co_await ask(stream_->next_layer(), request, response, patience);
     }
   }
 
-  static Task ask(auto& stream, const Question& request, Reply& response) {
+  Task ask(auto& stream, const Question& request, Reply& response, Duration patience) {
     beast::flat_buffer buffer;
+    buffer.reserve(65'536);  // Otherwise it reads 512 bytes at a time.
     co_await beast::http::async_write(stream, request, use_awaitable);
-    co_await beast::http::async_read(stream, buffer, response, use_awaitable);
+    while (!response.is_done()) {
+      co_await beast::http::async_read_some(stream, buffer, response, use_awaitable);
+      if (!progress_ || response.get().result_int() != 200 || !response.content_length()) continue;
+      stream_->next_layer().expires_after(patience);
+      progress_(response.get().body(), *response.content_length());
+    }
   }
 
   Task connect(Duration patience) {
@@ -149,6 +156,7 @@ class Client::Connection {
   std::string authority_;
   HostAddresses addresses_;
   bool secure_;
+  Progress progress_;
   asio::io_context io_;
   asio::ssl::context tls_{asio::ssl::context::tls_client};
   std::optional<beast::ssl_stream<beast::tcp_stream>> stream_;
@@ -186,8 +194,9 @@ Result<Client::Answer> Client::post_with(const Fields& fields, const std::string
 }
 
 Result<Client::Answer> Client::get(const std::string& path, std::size_t max_bytes, Duration patience,
-                                   const std::stop_token& stop) {
-  return connection_->exchange({beast::http::verb::get, path, 11}, max_bytes, patience, stop);
+                                   const std::stop_token& stop, Progress progress) {
+  return connection_->exchange({beast::http::verb::get, path, 11}, max_bytes, patience, stop,
+                               std::move(progress));
 }
 
 }  // namespace mixcast::http

@@ -27,6 +27,8 @@ class Client {
     std::string body;
   };
 
+  // For a successful answer of a known size: what has come of its body so far, and that size.
+  using Progress = std::function<void(std::string_view, std::size_t)>;
   // A name's addresses, as text. It may block for long.
   using Lookup = std::function<std::vector<std::string>(const std::string& name)>;
 
@@ -41,8 +43,9 @@ class Client {
   // A stop makes it fail at once.
   Result<Answer> post_with(const Fields& fields, const std::string& path, const std::string& body,
                            Duration patience, const std::stop_token& stop = {});
+  // `patience` begins anew with each call of `progress`.
   Result<Answer> get(const std::string& path, std::size_t max_bytes, Duration patience,
-                     const std::stop_token& stop);
+                     const std::stop_token& stop, Progress progress = {});
 
  private:
   class Connection;

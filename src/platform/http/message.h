@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -42,10 +43,18 @@ class Stream {
   virtual void end() = 0;
 };
 
+// A body that another thread is still receiving. It has its full size once any of it is ready.
+struct ArrivingBody {
+  std::string bytes;
+  std::atomic<std::size_t> ready = 0;
+  std::atomic<bool> failed = false;  // The responses that carry it are broken off.
+};
+
 // Bytes that many responses carry at once, so that slow readers cannot each make us hold a copy.
 struct SharedBody {
   std::string_view bytes;
-  std::shared_ptr<const void> owner;  // None if they last for ever.
+  std::shared_ptr<const void> owner;       // None if they last for ever.
+  const ArrivingBody* arriving = nullptr;  // If they are its bytes.
 };
 
 struct Response {

@@ -84,6 +84,18 @@ asio::awaitable<std::optional<RequestHead>> read_request(Connection& connection,
   co_return head;
 }
 
+// Returns how many are ready from `offset` on.
+asio::awaitable<std::size_t> wait_for_bytes(Connection& connection, const ArrivingBody& body,
+                                            std::size_t offset) {
+  constexpr Duration kPeriod = 5ms;
+  while (body.ready <= offset) {
+    if (body.failed || !connection.is_open())
+      throw boost::system::system_error{asio::error::connection_aborted};
+    co_await connection.sleep_until(steady_now() + kPeriod);
+  }
+  co_return body.ready - offset;
+}
+
 }  // namespace
 
 Worker::Worker(Service& service, int max_connections)
@@ -170,7 +182,7 @@ Task Worker::converse(std::shared_ptr<Connection> connection) {
     const std::string_view body = has_body ? body_of(response) : "";
     if (response.stream && has_body)
       co_return co_await serve_stream(connection, response, format_head(response, headers, more));
-    co_await write(*connection, format_head(response, headers, more), body, response.is_bulk);
+    co_await write(*connection, format_head(response, headers, more), body, response);
     if (!more) co_return;
   }
 }
@@ -203,18 +215,26 @@ Response Worker::respond(Request request) {
 }
 
 // The client's time runs only while it is the client that we wait for.
-Task Worker::write(Connection& connection, std::string head, std::string_view body, bool is_bulk) {
-  Pacer& pacer = is_bulk ? bulk_pacer_ : pacer_;
-  if (body.size() < pacer.slice()) head += std::exchange(body, {});
+Task Worker::write(Connection& connection, std::string head, std::string_view body,
+                   const Response& response) {
+  Pacer& pacer = response.is_bulk ? bulk_pacer_ : pacer_;
+  const ArrivingBody* arriving =
+      response.shared_body && !body.empty() ? response.shared_body->arriving : nullptr;
+  if (body.size() < pacer.slice() && arriving == nullptr) head += std::exchange(body, {});
   Duration left = service_.is_public ? kResponseLimit : kRequestLimit;
   for (std::string_view rest = head; !rest.empty();) {
-    const std::string_view slice = rest.substr(0, pacer.slice());
+    std::string_view slice = rest.substr(0, pacer.slice());
     connection.set_deadline(kNever);
+    if (arriving != nullptr && body.empty()) {
+      const std::size_t ready =
+          co_await wait_for_bytes(connection, *arriving, arriving->bytes.size() - rest.size());
+      slice = slice.substr(0, ready);
+    }
     co_await pacer.wait_for_turn(connection, slice.size());
     const Instant began = steady_now();
     connection.set_deadline(began + left);
     co_await connection.write(asio::buffer(slice));
-    (is_bulk ? bulk_bytes_ : bytes_sent_) += slice.size();
+    (response.is_bulk ? bulk_bytes_ : bytes_sent_) += slice.size();
     left -= steady_now() - began;
     places_.touch(&connection);
     rest = slice.size() < rest.size() ? rest.substr(slice.size()) : std::exchange(body, {});

@@ -46,7 +46,7 @@ class Worker {
   asio::awaitable<Response> respond_in_time(Connection& connection, const Request& request);
   Response poll(const Response& awaited);
   Response respond(Request request);
-  Task write(Connection& connection, std::string head, std::string_view body, bool is_bulk);
+  Task write(Connection& connection, std::string head, std::string_view body, const Response& response);
   Task serve_stream(std::shared_ptr<Connection> connection, const Response& response, std::string head);
 
   Service& service_;
