@@ -177,6 +177,12 @@ TEST_F(Crowded, ASitesNewcomerTakesThePlaceOfItsIdleConnection) {
   for (std::size_t n = 0; n < 2 * kPlaces; ++n) EXPECT_TRUE(held.emplace_back(hold("/", 1))) << n;
 }
 
+TEST_F(Crowded, AnotherSitesStreamsDoNotKeepASiteFromReusingItsIdlePlace) {
+  for (std::size_t n = 0; n < kPlaces / 2; ++n) ASSERT_TRUE(held.emplace_back(hold("/stream", 1))) << n;
+  for (std::size_t n = 0; n < kPlaces; ++n) EXPECT_TRUE(held.emplace_back(hold("/", 2))) << n;
+  EXPECT_TRUE(is_open(*held.front()));
+}
+
 TEST_F(Crowded, ButNotThatOfItsViewer) {
   for (std::size_t n = 0; n < kPlaces; ++n) ASSERT_TRUE(held.emplace_back(hold("/stream", 1))) << n;
   EXPECT_FALSE(hold("/stream", 1));

@@ -110,8 +110,12 @@ Worker::Worker(Service& service, int max_connections)
 // viewer behind it, and gives way only to a site that holds fewer.
 void Worker::adopt(tcp::socket socket, const Address& caller) {
   const Address site{caller.ip};
-  if (!places_.has_room_for(site) && (*places_.next_to_go())->is_lasting()) return;
+  const bool needs_own_place = !places_.has_room_for(site) && (*places_.next_to_go())->is_lasting();
+  const auto own =
+      needs_own_place ? places_.next_to_go_at(site, std::not_fn(&Connection::is_lasting)) : std::nullopt;
+  if (needs_own_place && !own) return;
   if (service_.is_secure && !tls_handshakes_.take(steady_now(), site)) return;
+  if (own && places_.remove(*own)) (*own)->reset();
   const auto forget = [this](Connection* ended) {
     places_.remove(ended);
     connections_.erase(ended);
