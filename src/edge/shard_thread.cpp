@@ -18,7 +18,10 @@ constexpr std::size_t kMaxWaitingSegments = 1024;
 ShardThread::ShardThread(UdpSocket socket, const ShardConfig& config)
     : socket_(std::move(socket)),
       bell_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)),
-      thread_([this, config](const std::stop_token& abandoned) { run(abandoned, config); }) {}
+      thread_([this, config, tracer = TraceScope::tracer()](const std::stop_token& abandoned) {
+        const TraceScope tracing{tracer};
+        run(abandoned, config);
+      }) {}
 
 void ShardThread::update(const ShardConditions& conditions) {
   const std::scoped_lock lock{mutex_};
