@@ -11,7 +11,6 @@
 #include "lab/sim/sim.h"
 #include "lab/strategy/ablations.h"
 #include "lab/strategy/strategy.h"
-#include "lab/sweep/random_scenario.h"
 #include "lab/sweep/sweep.h"
 #include "protocol/mesh/rules.h"
 
@@ -128,12 +127,14 @@ CLI::App& add_sweep(CLI::App& app, SweepOptions& options) {
                   "One playback delay for all. By default each viewer chooses")
       ->check(CLI::Range(std::int64_t{1}, std::int64_t{kMaxDelay / 1ms}));
   sweep.add_option("--jobs", options.jobs, "How many at once")->check(CLI::Range(1, 256));
+  sweep.add_flag("--edges", options.edges, "Events with edges, most of them ladders");
   return sweep;
 }
 
 CLI::App& add_draw(CLI::App& app, SweepOptions& options) {
   CLI::App& draw = *app.add_subcommand("draw", "Prints the scenario that the sweep draws from a seed");
   draw.add_option("SEED", options.seed)->required();
+  draw.add_flag("--edges", options.edges, "As `sweep --edges` draws it");
   return draw;
 }
 
@@ -270,7 +271,7 @@ Result<int> run(int argc, char** argv) {
   if (sweep.parsed()) return make_folder(sweep_options.out).map([&] { return run_sweep(sweep_options); });
   if (campaign.parsed()) return failover::run_campaign(campaign_options);
   if (draw.parsed()) {
-    fmt::print("{}", random_scenario(sweep_options.seed, sweep_options.max_viewers));
+    fmt::print("{}", sweep_options.scenario(sweep_options.seed));
     return 0;
   }
   if (ablation(arguments.options.strategy) && (processes.parsed() || host.parsed()))

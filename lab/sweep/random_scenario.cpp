@@ -3,12 +3,17 @@
 #include <fmt/format.h>
 
 #include "base/random.h"
+#include "lab/scenario/hosts.h"
 #include "lab/sweep/supply.h"
 
 namespace mixcast::lab {
 namespace {
 
 constexpr int kRegions = 3;
+// Of all viewers, those who may be on an HTTP stream at once.
+constexpr double kStartingShare = 0.5;
+constexpr double kEdgeMargin = 1.7;
+constexpr Rate kHighestLowestRung = Rate::kbps(1000);
 
 // Writes one candidate. Each line draws at most once: the order in which arguments are evaluated differs
 // between compilers.
@@ -22,6 +27,35 @@ class Draft {
     network();
     audience(viewers);
     for (int count = whole(0, 7); count > 0; --count) event();
+  }
+
+  // It makes the stream the lowest rung. `plain` is what the text says so far.
+  void add_edges(const Scenario& plain) {
+    const int rungs = whole(1, 4);
+    int all_kbps = 0;
+    for (int rung = rungs - 1; rung >= 0; --rung) {
+      all_kbps += kbps_ << rung;
+      if (rungs > 1)
+        line("\n[[stream.rung]]\nname = \"{0}p\"\nheight = {0}\nbitrate_kbps = {1}", 360 + 240 * rung,
+             kbps_ << rung);
+    }
+    if (rungs > 1) replace_line("bitrate_kbps = ", "");
+    // A ladder needs a whole number of frames between keyframes.
+    replace_line("keyframe_interval_s = 8.3", "keyframe_interval_s = 8\n");
+    const int count = whole(2, 4);
+    replace_line("min_upload_kbps = ",
+                 fmt::format("min_upload_kbps = {}\n", all_kbps * (count + 1) * whole(2, 6)));
+    double lacking = std::max(1 - least_supply(plain) / kSufficientSupply, 0.0);
+    if (random_.chance(0.3) && replace_line("client = \"phone\"", "client = \"phone\"\nudp = false\n"))
+      lacking = 1;
+    const double joiners = static_cast<double>(draw_hosts(plain).size()) - first_viewer(plain);
+    const double lent_kbps = ((lacking + kStartingShare) * joiners * wire_rate(plain.stream).to_kbps() +
+                              origin_uplink(plain).to_kbps()) /
+                             (count - 1);
+    line("\n[edges]\ncount = {}", count);
+    line("upload_kbps_per_viewer = {:.0f}",
+         std::min(kEdgeMargin * (lent_kbps + 3 * all_kbps) * count / plain.audience.viewers, 1e5));
+    edge_events(rungs > 1);
   }
 
   std::string text;
@@ -38,6 +72,22 @@ class Draft {
   template <typename T>
   T one_of(std::initializer_list<T> choices) {
     return choices.begin()[random_.below(choices.size())];
+  }
+
+  bool replace_line(std::string_view beginning, std::string_view lines) {
+    const std::size_t at = text.find(beginning);
+    if (at != std::string::npos) text.replace(at, text.find('\n', at) + 1 - at, lines);
+    return at != std::string::npos;
+  }
+
+  void edge_events(bool has_ladder) {
+    const std::string_view action = one_of({"edge_crash", "edge_crash", "edge_drain", "edge_add"});
+    line("\n[[event]]\naction = \"{}\"\nat_s = {:.1f}", action, random_.between(5, duration_s_ - 15));
+    if (action == "edge_crash") range("for_s", whole(1, 20), 2);
+    if (!has_ladder || random_.chance(0.5)) return;
+    line("\n[[event]]\naction = \"narrow\"\nshare = 0.1\nat_s = {:.1f}",
+         random_.between(5, duration_s_ - 15));
+    line("to_kbps = {}", kbps_ * whole(2, 4));
   }
 
   void stream() {
@@ -158,6 +208,19 @@ std::string random_scenario(std::uint64_t seed, int max_viewers) {
     const double supply = least_supply(scenario);
     if (supply >= kSufficientSupply && least_downlink(scenario) >= kSufficientDownlink)
       return fmt::format("# Upload is at least {:.2f} x the need.\n{}", supply, draft.text);
+  }
+}
+
+std::string random_edge_scenario(std::uint64_t seed, int max_viewers) {
+  Random random(Random{~seed}.next());
+  const double fraction = random.between(0.2, 1);
+  const int viewers = 1 + static_cast<int>(fraction * fraction * max_viewers);
+  for (;;) {
+    Draft draft(random, seed, viewers);
+    const Scenario plain = parse_scenario(draft.text).value();
+    if (plain.stream.bitrate > kHighestLowestRung || least_downlink(plain) < kSufficientDownlink) continue;
+    draft.add_edges(plain);
+    return draft.text;
   }
 }
 

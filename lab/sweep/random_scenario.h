@@ -12,5 +12,8 @@ inline constexpr double kSufficientDownlink = 1.25;
 // The TOML of a scenario with a random size, stream, links, NATs and faults, in which least_supply() and
 // least_downlink() are sufficient.
 std::string random_scenario(std::uint64_t seed, int max_viewers);
+// The same with edges that fail too, and mostly with a ladder. What the viewers' upload lacks for the lowest
+// rung, the edges have, also without one of them.
+std::string random_edge_scenario(std::uint64_t seed, int max_viewers);
 
 }  // namespace mixcast::lab

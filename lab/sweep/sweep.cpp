@@ -62,7 +62,7 @@ bool passes(const SweepOptions& options, std::uint64_t seed) {
   const fs::path folder = options.out / fmt::format("seed-{}", seed);
   std::error_code shows_in_the_run;
   fs::create_directory(folder, shows_in_the_run);
-  std::ofstream(folder / "scenario.toml") << random_scenario(seed, options.max_viewers);
+  std::ofstream(folder / "scenario.toml") << options.scenario(seed);
   const Result<> outcome = simulate(options, folder);
   if (outcome) {
     fs::remove_all(folder, shows_in_the_run);
@@ -75,6 +75,10 @@ bool passes(const SweepOptions& options, std::uint64_t seed) {
 }
 
 }  // namespace
+
+std::string SweepOptions::scenario(std::uint64_t its_seed) const {
+  return (edges ? random_edge_scenario : random_scenario)(its_seed, max_viewers);
+}
 
 int run_sweep(const SweepOptions& options) {
   constexpr int kProgressEvery = 25;

@@ -13,6 +13,9 @@ struct SweepOptions {
   int max_viewers = 300;
   std::optional<int> delay_ms;
   int jobs = 1;
+  bool edges = false;
+
+  [[nodiscard]] std::string scenario(std::uint64_t its_seed) const;
 };
 
 // `mixcast-lab sweep`: simulates random scenarios, and keeps a folder for each that fails. Each runs as a

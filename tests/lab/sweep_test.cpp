@@ -78,6 +78,24 @@ TEST(RandomScenario, DrawsEveryClientAndUplinksFromATrickleToFibre) {
   EXPECT_GE(*uplinks.rbegin(), Rate::kbps(75'000));
 }
 
+TEST(RandomScenario, WithEdgesCoversLaddersEdgesFaultsAndBlockedUdp) {
+  std::set<Action> actions;
+  std::set<std::size_t> rungs;
+  std::set<bool> udp;
+  for (std::uint64_t seed = 1; seed <= 100; ++seed) {
+    const auto scenario = parse_scenario(random_edge_scenario(seed, 50));
+    ASSERT_TRUE(scenario) << seed << ": " << scenario.error();
+    EXPECT_GE(scenario->edges.count, 2);
+    rungs.insert(scenario->stream.ladder().size());
+    for (const EventSpec& event : scenario->events) actions.insert(event.action);
+    for (const ViewerClass& kind : scenario->audience.classes) udp.insert(kind.udp);
+  }
+  for (const Action action : {Action::kNarrow, Action::kEdgeCrash, Action::kEdgeDrain, Action::kEdgeAdd})
+    EXPECT_TRUE(actions.contains(action));
+  EXPECT_EQ(rungs.size(), 4);
+  EXPECT_EQ(udp.size(), 2);
+}
+
 TEST(RandomScenario, ReplaysSufficesAndCoversEveryActionAndNat) {
   std::set<Action> actions;
   std::set<NatKind> nats;
