@@ -112,10 +112,6 @@ void Ingest::catch_up_and_close() {
   note_awake(host_now());
   const Instant until = host_now() + kLongestCatchingUp;
   announce_hurry(fd_, true);
-  for (pollfd input = interest(); reading() && delay_is_announced(fd_) && host_now() < until;) {
-    if (poll(&input, 1, 2) > 0) std::ignore = advance(host_now(), true);
-  }
-  if (host_now() >= until) warnings_.emplace_back(kUnread);
   read_backlog_and_close(until);
   announce_hurry(fd_, false);
 }
@@ -124,6 +120,10 @@ void Ingest::read_backlog_and_close(Instant until) {
   const bool piled_up = !ended_ && unread_bytes(fd_) >= kBacklogBytes;
   while (!piled_up && writer_owes_input() && host_now() < until) poll(nullptr, 0, 2);
   if (!piled_up && writer_owes_input() && !is_behind(host_now())) warnings_.emplace_back(kUnread);
+  for (pollfd input = interest(); reading() && delay_is_announced(fd_) && host_now() < until;) {
+    if (poll(&input, 1, 2) > 0) std::ignore = advance(host_now(), true);
+  }
+  if (host_now() >= until && reading() && delay_is_announced(fd_)) warnings_.emplace_back(kUnread);
   for (int reads = 0; piled_up || is_behind(host_now()); ++reads) {
     const Duration left = until - host_now();
     pollfd input = interest();

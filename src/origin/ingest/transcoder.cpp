@@ -36,6 +36,7 @@ void Transcoder::write(ByteView packets) {
   taken_.wait(lock, [&] { return arrived_bytes_ < kMostArrivedBytes; });
   arrivals_.push_back({host_now(), {packets.begin(), packets.end()}});
   arrived_bytes_ += packets.size();
+  announce_delay(STDOUT_FILENO, true);
   eventfd_write(wakeup_.get(), 1);
 }
 
@@ -45,11 +46,11 @@ void Transcoder::run() {
     const Instant now = host_now();
     if (!open) closed_at = std::min(closed_at, now);
     tend_process(now, open);
-    if (merger_.held_bytes() > 0) announce_delay(STDOUT_FILENO, true);
     // An origin that stops must get the source, with its rungs or without.
     const Bytes due = merger_.poll(hurry_is_announced(STDOUT_FILENO) ? kNever : now);
     sink_(due, !open || (merger_.held_bytes() > 0 && now - last_arrival_ > kEncoderHasStopped));
-    if (merger_.held_bytes() == 0) announce_delay(STDOUT_FILENO, false);
+    if (const std::lock_guard lock{mutex_}; merger_.held_bytes() + arrived_bytes_ == 0)
+      announce_delay(STDOUT_FILENO, false);
     if (!open && merger_.held_bytes() == 0 && (!process_ || now - closed_at >= kLongestTranscoding)) break;
   }
   sink_(merger_.finish(), false);
