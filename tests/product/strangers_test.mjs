@@ -58,6 +58,7 @@ class Event {
     event.relay = show.mixcast(edge ? "edge" : "relay", show.link, ...relay, ...(await event.#ticketFlags("--relay")));
     event.viewers = await Promise.all(VIEWERS.map((ip) => event.join(ip)));
     await until("all play", () => event.viewers.every((viewer) => viewer.of("played").length > 30));
+    await until("the relay lists enough chunks to serve HLS", async () => (await fetch(`http://${RELAY}:8080/live.m3u8?ticket=${tickets ? await show.ticket() : ""}`)).ok);
     return event;
   }
 
