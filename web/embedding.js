@@ -1,10 +1,13 @@
-// The page's half of <mixcast-player> (component/). Any site may embed it, so it tells nothing that the frame does not show.
+// The page's half of <mixcast-player> (component/). Any site may embed it, so it tells nothing that the frame does not show,
+// but for the cues of the video that it shows.
 
 import { CHOICES } from "./player/menu.js";
 
 export function serveEmbedder(screen) {
   const { controls } = screen.player;
   document.body.classList.add("embedded");
+
+  screen.player.cues.onCue = (cue) => parent.postMessage({ mixcastCue: cue }, "*");
 
   let told;
   screen.onUpdate = () => {

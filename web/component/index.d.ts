@@ -28,6 +28,39 @@ export type PlayerState =
   | "unplayable"
   | "broken";
 
+/** A section of SCTE-35. Heartbeats are left out. */
+export interface Scte35Cue {
+  type: "scte35";
+  /** The whole splice_info_section, with its descriptors. */
+  data: Uint8Array;
+  /** The first three are a splice_insert. */
+  command: "out" | "in" | "cancel" | "time_signal" | "other";
+  /** Of a splice_insert. */
+  eventId?: number;
+  /** Of the break, in seconds. */
+  duration?: number;
+}
+
+export interface Id3Frame {
+  /** Such as "TXXX". */
+  id: string;
+  data: Uint8Array;
+  /** Of a text frame. */
+  text?: string;
+  /** Of TXXX. */
+  description?: string;
+}
+
+/** A tag of timed ID3. */
+export interface Id3Cue {
+  type: "id3";
+  /** The whole tag. */
+  data: Uint8Array;
+  frames: Id3Frame[];
+}
+
+export type Cue = Scte35Cue | Id3Cue;
+
 export interface MixcastPlayerEventMap extends HTMLElementEventMap {
   statechange: Event;
   /** `volume` or `muted` has changed. */
@@ -36,6 +69,8 @@ export interface MixcastPlayerEventMap extends HTMLElementEventMap {
   infochange: Event;
   /** `quality`, `rung`, `language`, `captions` or one of their lists has changed. */
   trackchange: Event;
+  /** The picture that a cue names is on the screen. */
+  cue: CustomEvent<Cue>;
   /** `currentTime`, `seekableFrom` or `duration` has changed. */
   timeupdate: Event;
 }

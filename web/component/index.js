@@ -154,6 +154,7 @@ export class MixcastPlayer extends (globalThis.HTMLElement ?? Object) {
     if (!this.#link || source !== this.#frame.contentWindow || origin !== new URL(this.#link).origin) return;
     if (data?.mixcastStore) keep(this.#link, data.mixcastStore);
     this.#borrowed = data?.mixcastBorrowed ?? this.#borrowed;
+    if (data?.mixcastCue) this.dispatchEvent(new CustomEvent("cue", { detail: data.mixcastCue }));
     if (!data?.mixcast) return;
     clearTimeout(this.#retry);
     const wishes = this.#wishes;

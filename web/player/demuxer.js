@@ -3,6 +3,7 @@
 
 import { AdtsFramer, PesFramer } from "./audio_frames.js";
 import { join, u16 } from "./bytes.js";
+import { carriesCues, CueReader } from "./cue_reader.js";
 import { ElementaryStream } from "./elementary.js";
 import { isVideo, Tables } from "./tables.js";
 import { VideoFramer } from "./video_frames.js";
@@ -41,6 +42,10 @@ const isDuplicate = ({ counter, payload }, last) => counter === last?.counter &&
 export class Demuxer {
   /** The one of the program's `languages` that is wanted. */
   language = "";
+  /** @type {((cue: import("./cue_reader.js").Cue) => void) | undefined} */
+  onCue;
+  /** @type {Map<number, CueReader>} By PID. */
+  #cueReaders = new Map();
   #lastSound = { pid: NaN, pts: NaN };
   #canPlay;
   #rest = new Uint8Array(); // Less than a packet.
@@ -93,10 +98,20 @@ export class Demuxer {
     }
     if (!this.#tables.tracks && this.#early.length < MOST_EARLY) this.#early.push([packet, label]);
     const reader = this.#readers.find(({ track }) => track.pid === packet.pid);
-    if (!reader || isDuplicate(packet, reader.last)) return;
+    if (!reader) return this.#readCues(packet);
+    if (isDuplicate(packet, reader.last)) return;
     reader.last = packet;
     reader.stream.push(packet, label);
     yield* this.#played(reader, reader.framer.read());
+  }
+
+  /** @param {Packet} packet */
+  #readCues(packet) {
+    const track = this.#tables.tracks?.find(({ pid }) => pid === packet.pid);
+    if (!track || !carriesCues(track)) return;
+    const reader = this.#cueReaders.get(track.pid) ?? new CueReader();
+    this.#cueReaders.set(track.pid, reader);
+    for (const cue of reader.push(track, packet)) this.onCue?.(cue);
   }
 
   /** @type {(reader: Reader, frames: Iterable<Frame>) => Generator<Frame>} A new language goes on where the last has stopped. */

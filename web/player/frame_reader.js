@@ -7,7 +7,8 @@ import { OLDEST_MS } from "./gate.js";
 
 /**
  * @typedef {import("./demuxer.js").Frame} Frame
- * @typedef {{language?: string, onPicture?: (picture: import("./video_frames.js").Picture) => void}} Audience
+ * @typedef {import("./cue_reader.js").Cue} Cue
+ * @typedef {{language?: string, onPicture?: (picture: import("./video_frames.js").Picture) => void, onCue?: (cue: Cue, nextPts: number) => void}} Audience
  */
 
 // Between two pictures' timestamps. A longer step is another encoder, and a shorter one is jitter.
@@ -25,7 +26,11 @@ export class FrameReader {
   reserveMs = 0;
   /** Whether the last segment was of a ladder's rung without video. */
   audioOnly = false;
+  /** Of the latest frame of audio. */
+  soundPts = NaN;
   #audience;
+  /** @type {Cue[]} They wait for a frame, whose time those without one take. */
+  #cues = [];
   #demuxer;
   #lastDts = NaN;
   #heardAtDts = NaN;
@@ -40,6 +45,7 @@ export class FrameReader {
   constructor(canPlay, audience = {}) {
     this.#audience = audience;
     this.#demuxer = new Demuxer(canPlay);
+    this.#demuxer.onCue = (cue) => this.#cues.push(cue);
   }
 
   get program() {
@@ -71,6 +77,7 @@ export class FrameReader {
 
   /** @type {(frame: Frame, ageMs: number) => boolean} Returns whether the frame is to be played. */
   #place(frame, ageMs) {
+    if (frame.kind === "picture" || this.audioOnly) for (const cue of this.#cues.splice(0)) this.#audience.onCue?.(cue, frame.pts);
     if (frame.kind === "sound") return !this.broken && this.#placeSound(frame, ageMs);
     const step = frame.dts - this.#lastDts;
     this.broken ||= step < -LONGEST_STEP_MS.back || step > LONGEST_STEP_MS.forward;
@@ -89,7 +96,7 @@ export class FrameReader {
     const most = Math.max(SKEW_MS.least, Math.min(OLDEST_MS - SKEW_MS.margin - ageMs - this.reserveMs, SKEW_MS.most));
     if (Math.abs(skew) < SKEW_MS.least / 2) this.#soundShiftMs = 0;
     else if (Math.abs(skew + this.#soundShiftMs) > most) this.#soundShiftMs = -skew;
-    sound.pts += this.#soundShiftMs;
+    this.soundPts = sound.pts += this.#soundShiftMs;
     this.#heardAtDts = this.#lastDts;
     return true;
   }

@@ -3,6 +3,7 @@
 import { Captions } from "./captions.js";
 import { CodecPlayer } from "./codec_player.js";
 import { Controls } from "./controls.js";
+import { Cues } from "./cues.js";
 import { Gate } from "./gate.js";
 import { captionOffers, languageOffers, qualityOffers } from "./menu.js";
 import { MsePlayer } from "./mse_player.js";
@@ -18,11 +19,12 @@ const UNPLAYABLE_AFTER_MS = 8000; // Of video that came, and gave no picture.
 
 export class LivePlayer {
   controls;
+  cues = new Cues(() => (this.audioOnly ? this.#player.frames.soundPts : this.#player.shownPts));
   #gate = new Gate();
   #wakeLock = new ScreenWakeLock();
   #captions = new Captions();
   #needs = new ScreenNeeds();
-  #audience = { language: "", onPicture: (picture) => this.#captions.add((this.#newestPicture = picture)) };
+  #audience = { language: "", onPicture: (picture) => this.#captions.add((this.#newestPicture = picture)), onCue: (cue, nextPts) => this.cues.add(cue, nextPts) };
   #screen;
   #open;
   #openPast = null;
@@ -98,6 +100,7 @@ export class LivePlayer {
     if (this.showing || this.controls.paused || this.audioOnly || document.hidden) this.#gate.unseenMs = 0;
     this.controls.soundBlocked = this.#player.soundBlocked;
     this.#showTracks();
+    this.cues.advance();
     if (this.showing) this.#wakeLock.renew();
     this.#fitReserve();
   }

@@ -59,13 +59,33 @@ function tracksIn(pmt) {
   return tracks;
 }
 
+/** Joins the sections of one PID. */
+export class Sections {
+  /** @type {Uint8Array | null} */
+  #begun = null;
+
+  /** @type {(starts: boolean, payload: Uint8Array) => Uint8Array[]} Those that end in this packet. */
+  push(starts, payload) {
+    const ended = this.#begun ? this.#split(join([this.#begun, starts ? payload.subarray(1, 1 + payload[0]) : payload])) : [];
+    return starts ? [...ended, ...this.#split(join([payload.subarray(1 + payload[0])]))] : ended;
+  }
+
+  /** @param {Uint8Array} bytes */
+  #split(bytes) {
+    const sections = [];
+    for (let size; bytes.length >= 3 && bytes.length >= (size = 3 + (u16(bytes, 1) & 0xfff)); bytes = bytes.subarray(size)) sections.push(bytes.subarray(0, size));
+    this.#begun = bytes.length > 0 && bytes[0] !== STUFFING ? bytes : null;
+    return sections;
+  }
+}
+
 export class Tables {
   /** @type {Track[] | null} Of the first program with video. Empty if there is none, and null until that is known. */
   tracks = null;
   /** @type {Map<number, {pid: number, tracks?: Track[]}>} By program number, in the PAT's order. */
   #programs = new Map();
-  /** @type {Map<number, Uint8Array>} By PID, the section that has begun. */
-  #unfinished = new Map();
+  /** @type {Map<number, Sections>} By PID. */
+  #sections = new Map();
 
   /** @param {number} pid */
   carriedBy(pid) {
@@ -74,22 +94,14 @@ export class Tables {
 
   /** @type {(pid: number, starts: boolean, payload: Uint8Array) => void} */
   push(pid, starts, payload) {
-    const begun = this.#unfinished.get(pid);
-    if (begun) this.#readSections(pid, join([begun, starts ? payload.subarray(1, 1 + payload[0]) : payload]));
-    if (starts) this.#readSections(pid, join([payload.subarray(1 + payload[0])]));
-  }
-
-  /** @type {(pid: number, bytes: Uint8Array) => void} */
-  #readSections(pid, bytes) {
-    for (let size; bytes.length >= 3 && bytes.length >= (size = 3 + (u16(bytes, 1) & 0xfff)); bytes = bytes.subarray(size)) {
-      const section = bytes.subarray(0, size);
-      const isCurrent = size >= 12 && section[5] & 1;
+    const sections = this.#sections.get(pid) ?? new Sections();
+    this.#sections.set(pid, sections);
+    for (const section of sections.push(starts, payload)) {
+      const isCurrent = section.length >= 12 && section[5] & 1;
       if (!isCurrent || crc32(section) !== 0) continue;
       if (pid === 0 && section[0] === PAT) this.#readPat(section);
       if (section[0] === PMT) this.#readPmt(pid, section);
     }
-    if (bytes.length > 0 && bytes[0] !== STUFFING) this.#unfinished.set(pid, bytes);
-    else this.#unfinished.delete(pid);
   }
 
   /** @param {Uint8Array} pat */

@@ -21,6 +21,7 @@ void Hls::add(const Segment& segment) {
   const auto& known = announced_.tables().streams();
   if (segment.keyframe || known.empty() || known == tables_.tables().streams()) announced_ = tables_;
   if (segment.chunk && segment.chunk->begins) begin(segment);
+  cues_.add(segment.media);
   const Bytes media = filler_.pass(with_audio);
   if (open_) append(media);
   last_born_ = segment.born;
@@ -36,6 +37,7 @@ void Hls::begin(const Segment& first) {
                    .mark = *first.chunk,
                    .follows_skip = std::exchange(broken_, false)};
   first_born_ = first.born;
+  cues_.begin_chunk();
 }
 
 void Hls::append(ByteView media) {
@@ -58,6 +60,8 @@ void Hls::finish(Duration length) {
       announced_.lacked_by({reinterpret_cast<const std::uint8_t*>(media.data()), media.size()});
   media.insert(media.begin(), tables.begin(), tables.end());
   open_->length = length;
+  if (cues_.has_track()) open_->date = first_born_;
+  playlist_.add_ranges(cues_.finish_chunk(first_born_, length));
   playlist_.add(*std::exchange(open_, std::nullopt));
 }
 

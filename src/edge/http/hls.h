@@ -41,6 +41,7 @@ class Hls {
   std::optional<HlsChunk> open_;
   bool broken_ = true;  // Something is missing since the last chunk.
   SkipFinder skips_;
+  HlsCues cues_;
   AudioSlot audio_slot_;
   SilenceFiller filler_;
   LatestTables tables_;

@@ -9,6 +9,7 @@ namespace {
 constexpr std::size_t kLeastListed = 8;
 constexpr int kLeastTargetsListed = 3;  // RFC 8216, 6.2.2.
 constexpr std::int64_t kMostPlaceholders = 32;
+constexpr std::size_t kMostRanges = 256;
 
 std::string leading_tables(const std::string& media) {
   ProgramTables tables;
@@ -30,6 +31,11 @@ void HlsPlaylist::add(HlsChunk chunk) {
   slide();
 }
 
+void HlsPlaylist::add_ranges(const std::vector<DateRange>& ranges) {
+  ranges_.insert(ranges_.end(), ranges.begin(), ranges.end());
+  while (ranges_.size() > kMostRanges) ranges_.pop_front();
+}
+
 void HlsPlaylist::end() {
   ended_ = true;
   if (!chunks_.empty()) slide();
@@ -42,9 +48,11 @@ std::optional<std::string> HlsPlaylist::text() const {
       "#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:{}\n"
       "#EXT-X-MEDIA-SEQUENCE:{}\n#EXT-X-DISCONTINUITY-SEQUENCE:{}\n",
       target_.count(), first.sequence, first.discontinuities - (first.after_break ? 1 : 0));
+  for (const DateRange& range : ranges_) text += range.line;
   for (std::size_t at = first_listed_; at < end_listed_; ++at) {
     const Entry& chunk = chunks_[at];
     if (chunk.after_break) text += "#EXT-X-DISCONTINUITY\n";
+    if (chunk.date) text += fmt::format("#EXT-X-PROGRAM-DATE-TIME:{}\n", hls_date(*chunk.date));
     if (chunk.is_placeholder) text += "#EXT-X-GAP\n";
     text += fmt::format("#EXTINF:{:.3f},\n{}\n", to_seconds(chunk.length), chunk.name);
   }
@@ -65,6 +73,7 @@ void HlsPlaylist::fill_up_to(const ChunkMark& next) {
     placeholder.name = fmt::format("missed-{}.ts", ++placeholder.sequence);
     placeholder.media = std::make_shared<std::string>(leading_tables(*placeholder.media));
     placeholder.length = 1ms;
+    placeholder.date.reset();
     placeholder.is_placeholder = true;
     placeholder.after_break = next.discontinuities > placeholder.discontinuities + 1;
     placeholder.discontinuities += placeholder.after_break ? 1 : 0;
@@ -98,6 +107,7 @@ void HlsPlaylist::slide() {
   if (first > first_listed_ && first >= end_listed_ && !is_long(end_listed_) && !ended_) return;
   first_listed_ = first;
   end_listed_ = end;
+  std::erase_if(ranges_, [&](const DateRange& range) { return range.until < chunks_[first].date; });
   // A chunk stays for as long again after it has left the playlist.
   while (first_listed_ > kLeastListed && length_of(1, first_listed_) >= listed_length()) {
     chunks_.pop_front();

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/segment.h"
+#include "edge/http/hls_cues.h"
 
 namespace mixcast {
 
@@ -18,6 +19,7 @@ struct HlsChunk {
   bool follows_skip = false;  // This server lacks something just before it.
   Duration length{};
   std::shared_ptr<std::string> media = std::make_shared<std::string>();
+  std::optional<EventTime> date;  // Only in a stream with cues.
 };
 
 // A live media playlist (RFC 8216) that lists chunks under the origin's numbers.
@@ -29,6 +31,8 @@ class HlsPlaylist {
   // The origin's. It never falls.
   void set_target(std::chrono::seconds target) { target_ = std::max(target_, target); }
   void add(HlsChunk chunk);
+  // Before their chunk.
+  void add_ranges(const std::vector<DateRange>& ranges);
   void end();
 
   // Nothing until there is a chunk.
@@ -55,6 +59,7 @@ class HlsPlaylist {
   [[nodiscard]] Duration length_of(std::size_t from, std::size_t to) const;
 
   std::deque<Entry> chunks_;
+  std::deque<DateRange> ranges_;
   std::size_t first_listed_ = 0;
   std::size_t end_listed_ = 0;
   std::chrono::seconds target_{};
