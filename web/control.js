@@ -1,8 +1,12 @@
 import { chart } from "./charts.js";
-import { byId, poll, rate, seconds, show } from "./page.js";
+import { follow, order } from "./control_api.js";
+import { showPage } from "./control_settings.js";
+import { byId, rate, seconds, show } from "./page.js";
 import { showPreview } from "./preview.js";
 
 const OFFLINE = "“mixcast broadcast” does not answer. If it has stopped, start it again with the same command: viewers wait for it, and the link stays the same.";
+
+let shown; // The last status. Each button names the event or the term that the organizer was looking at.
 
 showPreview();
 
@@ -60,14 +64,27 @@ function showFigures(status, now) {
 }
 
 function showTable(id, rows) {
-  byId(id).replaceChildren(...rows.map((cells) => element("tr", ...cells.map((cell) => element("td", cell.toLocaleString("en"))))));
+  const table = byId(id);
+  // Rows stay while their names do, or a button would be replaced in the middle of a click.
+  if (rows.map(([name]) => name).join() !== Array.from(table.rows, (row) => row.cells[0].textContent).join())
+    table.replaceChildren(...rows.map((cells) => element("tr", ...cells.map(() => element("td")))));
+  for (const [index, cell] of rows.flat().entries()) {
+    const place = table.rows[Math.floor(index / rows[0].length)].cells[index % rows[0].length];
+    const content = cell instanceof Node ? cell : new Text(cell.toLocaleString("en"));
+    if (!content.isEqualNode(place.firstChild)) place.replaceChildren(content);
+  }
   byId(id).closest("section").hidden = rows.length === 0;
+}
+
+function drainButton({ name, drained }) {
+  const onclick = () => (drained || confirm(`Drain ${name}? Its viewers move to the other servers.`)) && order("PATCH", `edges/${name}`, { drained: !drained });
+  return Object.assign(element("button", drained ? "Put back" : "Drain"), { onclick });
 }
 
 function showDistribution({ rungs = [], edges = [], servers_kbps = 0, watched_kbps = 0 } = {}) {
   const percent = (share) => `${Math.round(100 * share)}%`;
   showTable("rungs", rungs.map((rung) => [rung.name, rate(rung.kbps), rung.viewers, rung.climbing, rung.lacking, rung.carriers, rung.open_to]));
-  showTable("edges", edges.map((edge) => [edge.name, edge.viewers, edge.http_viewers, edge.room, percent(edge.busy), rate(edge.sending_kbps)]));
+  showTable("edges", edges.map((edge) => [edge.name, edge.viewers, edge.http_viewers, edge.room, percent(edge.busy), rate(edge.sending_kbps), drainButton(edge)]));
   show({
     share: watched_kbps ? percent(servers_kbps / watched_kbps) : "–",
     "share-note": watched_kbps ? `origin and edges send ${rate(servers_kbps)}, a CDN would ${rate(watched_kbps)}` : "",
@@ -96,12 +113,6 @@ function showStandby({ acting, no_failover, no_fit_server, withheld, one_disk, t
   show({ "standby-state": `This server ${acting ? "is acting" : "stands by"}${one_disk ? ", with one disk" : ""}. ${others}.${takeover}`, handover: acting ? "Hand over" : "Take over" });
   byId("handover").disabled = Boolean(no_failover);
   byId("force").hidden = !no_fit_server && !withheld;
-  byId("standby").hidden = false;
-}
-
-async function request(action) {
-  const answer = await fetch(action, { method: "POST", signal: AbortSignal.timeout(5000) }).catch(() => null);
-  if (!answer?.ok) alert("“mixcast broadcast” did not confirm that. Check that it is running, and try again.");
 }
 
 // The last figures would pass for present ones.
@@ -114,31 +125,34 @@ function showNoAnswer(state) {
   byId("warnings").replaceChildren(...(state === "offline" ? [adviceRow(OFFLINE, "fault")] : []));
 }
 
-byId("handover").addEventListener("click", () => request("handover"));
+byId("handover").addEventListener("click", () => order("POST", "handover", { term: shown.standby.term }));
 
 byId("force").addEventListener("click", () => {
-  if (confirm("Go on air from this server? Its archive may be incomplete, and what it publishes is on one disk only.")) request("force");
+  if (confirm("Go on air from this server? Its archive may be incomplete, and what it publishes is on one disk only.")) order("POST", "force", { term: shown.standby.term });
 });
 
 byId("end").addEventListener("click", () => {
-  if (confirm("End the event for every viewer?")) request("end");
+  if (shown && confirm("End the event for every viewer?")) order("POST", `events/${shown.event.id}/end`);
 });
 
-byId("next").addEventListener("click", () => request("next"));
+byId("next").addEventListener("click", () => order("PUT", `events/${shown.event.id + 1}`));
 
-poll("status.json", 1000, (status) => {
+follow("status?samples=600", (status) => {
   const state = status?.state ?? (document.body.dataset.state === "ended" ? "ended" : "offline");
   document.body.dataset.state = state;
   byId("next").hidden = !status?.offers_next;
   show({ badge: status?.badge ?? (state === "ended" ? "Ended" : "Offline") });
   showDistribution(state === "ended" ? {} : status?.distribution);
   if (!status) return showNoAnswer(state);
-  if (!byId("addresses").children.length) byId("addresses").append(...status.addresses.map(addressRow));
+  if (JSON.stringify(status.addresses) !== JSON.stringify(shown?.addresses)) byId("addresses").replaceChildren(...status.addresses.map(addressRow));
+  shown = status;
+  showPage(status.page);
   byId("warnings").replaceChildren(
     ...status.warnings.map((text) => adviceRow(text, status.faults.includes(text) ? "fault" : "")),
     ...status.tips.map((text) => adviceRow(text, "tip")),
   );
   byId("notices").replaceChildren(...status.notices.map(noticeRow).reverse());
+  byId("standby").hidden = !status.standby;
   if (status.standby) showStandby(status.standby);
   showFigures(status, status.samples.at(-1));
   for (const draw of charts) draw(status.samples);

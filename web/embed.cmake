@@ -23,7 +23,8 @@ function(embed name path)
   set(rows "${rows}" PARENT_SCOPE)
 endfunction()
 
-file(GLOB pages RELATIVE ${web} ${web}/*.html ${web}/*.css ${web}/*.js ${web}/player/* ${web}/*.svg)
+file(GLOB pages RELATIVE ${web} ${web}/*.html ${web}/*.css ${web}/*.js ${web}/player/* ${web}/*.svg
+     ${web}/openapi.json)
 foreach(name IN LISTS pages)
   embed(${name} ${web}/${name})
 endforeach()

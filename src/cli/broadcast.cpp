@@ -8,6 +8,7 @@
 #include "cli/role.h"
 #include "cli/rung_flags.h"
 #include "cli/web.h"
+#include "origin/api/requests.h"
 #include "origin/archive/key_file.h"
 #include "origin/control/identity.h"
 
@@ -23,14 +24,6 @@ struct BroadcastFlags {
   std::vector<std::string> renditions;
   bool caps_net = false;
 };
-
-// SRT sets the length. The rest is so that it can stand in a URL as it is.
-bool is_good_stream_key(const std::string& key) {
-  const auto plain = [](unsigned char letter) {
-    return std::isalnum(letter) != 0 || letter == '-' || letter == '_';
-  };
-  return key.size() >= 10 && key.size() <= 64 && std::ranges::all_of(key, plain);
-}
 
 // A key that is missing is made at the start.
 Result<> check_key(OriginOptions& origin) {
@@ -48,15 +41,6 @@ Result<> check_key(OriginOptions& origin) {
 Result<> check_link_size(const BroadcastOptions& options) {
   if (options.tracker_names.size() < EventLink::kMaxTrackers) return {};
   return fail("--tracker: a link names at most {} trackers, and this server is one", EventLink::kMaxTrackers);
-}
-
-// In RFC 3339, with or without seconds.
-bool is_moment(const std::string& text) {
-  const std::regex moment{
-      R"((\d{4})-(\d\d)-(\d\d)T([01]\d|2[0-3])(:[0-5]\d){1,2}(Z|[+-]([01]\d|2[0-3]):[0-5]\d))"};
-  std::smatch date;
-  return std::regex_match(text, date, moment) &&
-         (std::chrono::year{std::stoi(date[1])} / std::stoi(date[2]) / std::stoi(date[3])).ok();
 }
 
 Result<> check_sources(BroadcastOptions& options) {
@@ -121,9 +105,9 @@ Result<> check(BroadcastFlags& flags) {
     options.exit_at_end |=
         (source->kind == "file" || source->kind == "stdin") && options.page.past.window == 0s;
   }
-  if (!options.page.starts_at.empty() && !is_moment(options.page.starts_at))
+  if (!options.page.starts_at.empty() && !api::is_moment(options.page.starts_at))
     return fail("--starts-at: give a time with its zone, such as 2030-06-01T19:00+02:00");
-  if (!options.stream_key.empty() && !is_good_stream_key(options.stream_key)) {
+  if (!options.stream_key.empty() && !api::is_good_stream_key(options.stream_key)) {
     return fail("--stream-key: use 10 to 64 letters, digits, '-' and '_'");
   }
   if (!options.page.past.cdn.empty() && options.page.past.window == 0s)

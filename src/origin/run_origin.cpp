@@ -156,7 +156,9 @@ class OriginHost {
   }
 
   void tend_partnership(Instant now) {
-    const auto request = options_.take_request ? options_.take_request() : standby::Request::kNone;
+    const auto request = options_.take_request
+                             ? options_.take_request(partnership_->member().state().highest_term)
+                             : standby::Request::kNone;
     if (request != standby::Request::kNone) partnership_->ask(now, request);
     const bool ordered = wants_end();
     if (ordered) partnership_->member().wish_end();
@@ -259,6 +261,7 @@ class OriginHost {
     if (options_.on_input_wait)
       options_.on_input_wait({recorder_.archive().commit_time(now), !origin().ready() && input_.has_queued(),
                               ingest_.flaw(now), publisher_.ladder_refusal()});
+    if (options_.on_input_ended && ingest_.ended()) options_.on_input_ended();
     if (options_.on_stats) options_.on_stats(stats);
   }
 

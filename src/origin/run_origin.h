@@ -39,9 +39,10 @@ struct OriginOptions {
   std::function<void(const Segment&)> on_published;
   std::function<void(const std::string&)> on_warning;      // It is logged in any case.
   std::function<void(const std::string&)> on_news;         // So is this.
+  std::function<void()> on_input_ended;                    // From then on, just before on_stats.
   std::function<void()> on_ended;                          // The event's end is stored.
   std::function<bool()> end_requested;                     // By the organizer, for the partners.
-  std::function<standby::Request()> take_request;          // Likewise.
+  std::function<standby::Request(Term)> take_request;      // Likewise, if it is for the current term.
   std::function<bool()> input_is_paused;                   // The program that writes it.
   std::function<void()> end_input;                         // After End, once no backlog waits.
   std::function<void(const standby::Status&)> on_standby;  // Just before on_stats.

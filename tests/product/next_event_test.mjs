@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
+import { Api } from "./api.mjs";
 import { Show, until } from "./harness.mjs";
 import { Pair, succeeds } from "./pair.mjs";
 
@@ -9,19 +10,19 @@ test("a pair runs a second event, and each server exports both", () =>
   Show.of(async (show) => {
     show.atEventEnd = [];
     const pair = new Pair(show);
-    const press = async (server, button) => (await fetch(`${server.control}${button}`, { method: "POST" })).status;
+    const ask = async (server, method, path) => (await new Api(server.control).ask(method, path)).status;
     const room = (server) => server.room().catch(() => ({}));
-    const end = async () => {
-      await press((await pair.settled())[0], "end");
+    const end = async (id) => {
+      await ask((await pair.settled())[0], "POST", `events/${id}/end`);
       for (const server of pair.servers) await until("it offers the next event", async () => (await room(server)).offers_next);
       await pair.encoder.stop("SIGKILL");
     };
     pair.startEtcd();
     await pair.open();
-    assert.equal(await press(pair.servers[0], "next"), 409);
-    await end();
+    assert.equal(await ask(pair.servers[0], "PUT", "events/2"), 409);
+    await end(1);
 
-    assert.equal(await press(pair.servers[1], "next"), 200);
+    assert.equal(await ask(pair.servers[1], "PUT", "events/2"), 200);
     for (const server of pair.servers)
       await until("it waits for the encoder", async () => {
         const status = await room(server);
@@ -32,7 +33,7 @@ test("a pair runs a second event, and each server exports both", () =>
     pair.encoder = show.ffmpeg(`-re -i second.ts -map 0 -c copy -f tee ${outputs}`);
     await show.watch("--events", "second-events");
     await until("a viewer plays the second event", () => pair.events("played", "second-events").length > 30);
-    await end();
+    await end(2);
 
     for (const data of ["data0", "data1"])
       for (const [event, clip] of [[1, "clip.ts"], [2, "second.ts"]]) {

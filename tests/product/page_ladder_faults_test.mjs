@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
+import { Api } from "./api.mjs";
 import { hasWasm } from "./browser.mjs";
 import { Show, sleep, until } from "./harness.mjs";
 import { isolate } from "./internet.mjs";
@@ -31,7 +32,7 @@ test("an edge's death and a handover go unnoticed, and a failover shows no wrong
 
     const from = Date.now();
     const [, standby] = await pair.settled();
-    await fetch(`${standby.control}handover`, { method: "POST" });
+    await new Api(standby.control).elect("handover");
     await until("the standby acts", async () => (await standby.room()).standby.acting);
     for (const record of await afterwards(stage, pages)) assertUnbroken(record, from);
 

@@ -4,6 +4,7 @@ import { rmSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 
+import { Api } from "./api.mjs";
 import { Show, until } from "./harness.mjs";
 import { Pair, succeeds } from "./pair.mjs";
 
@@ -18,7 +19,7 @@ test("a handover, by command or by button, skips nothing, and both archives hold
     await succeeds(show.mixcast("handover", "--key", "key", `${pair.hosts[first.index]}:7700`));
     await pair.plays();
     assert.equal((await pair.settled())[0], second);
-    await fetch(`${second.control}handover`, { method: "POST" });
+    await new Api(second.control).elect("handover");
     await until("the first acts again", async () => (await first.room()).standby.acting);
     await pair.plays();
     assert.deepEqual(pair.events("skipped"), []);
@@ -102,7 +103,7 @@ test("an empty standby whose partner is gone says so, and goes on air only when 
     await first.stop("SIGKILL");
 
     const byCommand = () => succeeds(show.mixcast("handover", "--force", "--key", "key", `${pair.hosts[second.index]}:7700`));
-    const byButton = (server) => fetch(`${server.control}force`, { method: "POST" });
+    const byButton = (server) => new Api(server.control).elect("force");
     for (const order of [byCommand, byButton, "--even-if-unfit"]) {
       await pair.servers[second.index].stop("SIGKILL");
       rmSync(join(show.folder, `data${second.index}`), { recursive: true });

@@ -5,18 +5,16 @@
 #include "edge/run_tracker.h"
 #include "origin/archive/high_water.h"
 #include "origin/archive/notes.h"
-#include "origin/control/handouts.h"
 #include "origin/control/intake.h"
+#include "origin/control/notifier.h"
+#include "origin/control/station.h"
 #include "origin/control/stocktaker.h"
-#include "origin/failover/host/next_event.h"
 #include "origin/status/distribution.h"
 #include "platform/net/udp_socket.h"
 #include "platform/os/stop.h"
 
 namespace mixcast {
 namespace {
-
-std::int64_t kbps(Rate rate) { return rate.bits_per_second / 1000; }
 
 const Verdict kEnded{"ended", "Ended", {}, "the event has ended"};
 constexpr const char* kNotEnded =
@@ -37,21 +35,14 @@ bool is_bad_news(const std::string& line) {
 // Looks after the show once a second, from the origin's loop.
 class Director {
  public:
-  Director(const BroadcastOptions& options, const Identity& identity, Intake intake, WatchPage page,
-           ControlRoom room, const Report& report)
-      : options_(options),
-        identity_(identity),
-        intake_(std::move(intake)),
-        page_(std::move(page)),
-        room_(std::move(room)),
-        report_(report),
-        stocktaker_(options, identity) {}
+  Director(Station& station, Intake intake, WatchPage page, const Report& report)
+      : station_(station), intake_(std::move(intake)), page_(std::move(page)), report_(report) {}
 
-  Result<> run(const std::vector<Handout>& handouts) {
+  Result<> run() {
     OriginOptions origin = options_.origin;
     origin.input = intake_.fd();
     origin.input_opened = intake_.opened();
-    origin.on_started = [&] { hand_out(handouts, origin.data); };
+    origin.on_started = [&] { station_.note_start(page_.link()); };
     origin.take_visits = [&] { return page_.take_visits(); };
     origin.web_rate = [&] { return page_.stream_stats().lasting_rate; };
     origin.on_published = [&](const Segment& segment) {
@@ -63,10 +54,10 @@ class Director {
     origin.end_requested = [&] { return end_is_due(); };
     origin.input_is_paused = [&] { return intake_.is_paused(); };
     origin.end_input = [&] { intake_.end(); };
-    origin.on_ended = [&] { ended_ = true; };
-    origin.take_request = [&] { return room_.take_request(); };
+    origin.on_ended = [&] { note_end(); };
+    origin.on_input_ended = [&] { input_ended_ = true; };
+    origin.take_request = [&](Term term) { return controls_.orders.take_request(term); };
     origin.on_standby = [&](const standby::Status& status) {
-      term_ = status.term;
       stocktaker_.note(status);
       room_.update(status);
     };
@@ -83,7 +74,10 @@ class Director {
       page_.add(body);
     };
     return run_origin(origin, config).and_then([&] {
-      if (!stop_requested()) room_.update(kEnded, {.disk_free_mb = disk_free_mb_});
+      if (!stop_requested()) {
+        room_.update(kEnded, {.disk_free_mb = disk_free_mb_});
+        note_end();
+      }
       if (outcome_)
         tell(false,
              stop_requested() && !ended_ ? kNotEnded : fmt::format(kFarewell, options_.origin.data.string()));
@@ -92,29 +86,28 @@ class Director {
     });
   }
 
-  [[nodiscard]] bool wants_next() const {
-    return (room_.next_requested() || (offers_next_ && next_event_.is_ordered(term_))) && !stop_requested();
+ private:
+  [[nodiscard]] api::EventNumber event_number() const { return controls_.store->now()->own_event; }
+  [[nodiscard]] bool end_requested() const {
+    return end_due_ != kNever || controls_.orders.ends(event_number());
   }
 
- private:
   // What had come before End, and waits for its transcoded rungs, belongs to the event.
   bool end_is_due() {
-    if (!room_.end_requested()) return false;
+    if (!end_requested()) return false;
     const Instant now = host_now();
     end_due_ = std::min(end_due_, options_.plan.renditions.empty() ? now : now + kLongestTranscoding);
     return now >= end_due_ || stop_requested();
   }
 
   void tell_latecomers() {
-    if (stop_requested()) return;
+    if (stop_requested() || station_.is_behind()) return;
     intake_.end();
     page_.update({.ended = true});
     page_.set_event({});
-    const bool can_go_on = options_.sources.front().kind != "stdin";
-    if (can_go_on) room_.offer_next();
-    offers_next_ = can_go_on;
-    inform(fmt::format("the link now tells latecomers so, until this command is stopped{}",
-                       can_go_on ? " or the control room begins the next event" : ""));
+    inform(
+        "the link now tells latecomers so, until this command is stopped or the control room begins the next "
+        "event");
     const auto report = [&](auto&&...) { report_({.ailment = kEnded.ailment}); };
     kept_tracker_->tell_latecomers();
     // A partner may begin the next event, and this archive's last must not pass for that.
@@ -126,18 +119,41 @@ class Director {
         watches = !write_note(data, NoteKind::kReached, tracker.published(now));
       const Edition known = tracker.edition();
       page_.update({.ended = true, .next_is_on = run_of(known) > stored && !has_ended(known)});
+      page_.describe(controls_.store->now()->page);
+      room_.update(Distribution{.edges = tracker.edges().reports()});
       page_.share_uplink(options_.config.uplink, {}, options_.uplink_assumed);
       report();
     };
     run_tracker({.listen = options_.origin.listen,
                  .each_second = each_second,
-                 .is_done = [&] { return wants_next(); }},
+                 .is_done = [&] { return station_.is_behind(); }},
                 *kept_tracker_)
         .or_else(warn);
-    for (; !stop_requested() && !wants_next(); std::this_thread::sleep_for(100ms)) report();
-    if (const auto told = wants_next() ? next_event_.order(term_) : Result<>{}; !told)
-      warn(fmt::format("etcd could not tell the partners, so begin the next event there too: {}",
-                       told.error()));
+    for (; !stop_requested() && !station_.is_behind(); std::this_thread::sleep_for(100ms)) report();
+  }
+
+  void note_end() {
+    if (std::exchange(ended_, true)) return;
+    for (api::Notification& each : notifier_.close(event_number())) controls_.webhooks.send(std::move(each));
+    station_.note_end(last_end_);
+  }
+
+  // A server that started just at an End can be in the next event under the number of the last.
+  void check_event(bool carries_video) {
+    constexpr int kSecondsToBeSure = 5;
+    const auto now = controls_.store->now();
+    const bool is_over = now->own_event < now->settings.event || now->settings.has_ended();
+    seconds_beyond_end_ = is_over && carries_video ? seconds_beyond_end_ + 1 : 0;
+    if (seconds_beyond_end_ == kSecondsToBeSure) controls_.store->join_newest();
+  }
+
+  void tell_scripts(const Stocktaker::Stock& stock, const Verdict& verdict) {
+    if (ended_ || input_ended_ || end_requested()) return;
+    const Conditions& now = stock.conditions;
+    check_event(now.stands_by() ? now.standby->partner_acts && !now.standby->not_ready : stock.has_input);
+    for (api::Notification& each :
+         notifier_.weigh({event_number(), stock.has_input, now.stands_by(), verdict.advice}))
+      controls_.webhooks.send(std::move(each));
   }
 
   void tend_input() {
@@ -167,7 +183,9 @@ class Director {
                   .closing = ended_,
                   .edges = urls_of(tracker_->edges().neighbors_of(now, ""))});
     page_.share_uplink(options_.config.uplink, Rate::kbps(stock.sample.origin_kbps), options_.uplink_assumed);
+    page_.describe(controls_.store->now()->page);
     room_.update(verdict, stock.sample);
+    tell_scripts(stock, verdict);
     const auto event = tracker_->event_state(now);
     const Distribution distribution{.level = event ? event->level : Level{},
                                     .audience = stats.audience.value_or(tracker_->audience()),
@@ -180,7 +198,7 @@ class Director {
     stock.vitals.add({distribution.metrics()});
     disk_free_mb_ = stock.sample.disk_free_mb;
     // The badge waits for a complaint to last. A standby's health cannot, since people act on it.
-    if (!stock.conditions.stands_by() || !stock.vitals.ailment || room_.end_requested())
+    if (!stock.conditions.stands_by() || !stock.vitals.ailment || end_requested())
       stock.vitals.ailment = verdict.ailment;
     report_(std::move(stock.vitals));
   }
@@ -188,7 +206,7 @@ class Director {
   Verdict weigh(const Stocktaker::Stock& stock) {
     if (ended_) return kEnded;
     const Conditions& now = stock.conditions;
-    if (!room_.end_requested()) return judge_.weigh(advise(now), stock.has_input, now.stands_by());
+    if (!end_requested()) return judge_.weigh(advise(now), stock.has_input, now.stands_by());
     // The end waits for all that was read, and so for whatever holds that up.
     Verdict verdict{"ending", "Ending", advise(now), "the event is ending"};
     std::erase_if(verdict.advice, [](const Advice& each) {
@@ -203,17 +221,20 @@ class Director {
     room_.notice(news);
   }
 
-  const BroadcastOptions& options_;
-  const Identity& identity_;
+  Station& station_;
+  const BroadcastOptions& options_ = station_.options();
+  const Identity& identity_ = station_.identity();
+  api::Controls& controls_ = station_.controls();
+  ControlRoom& room_ = station_.room();
   Intake intake_;
   WatchPage page_;
-  ControlRoom room_;
   const Report& report_;
-  Stocktaker stocktaker_;
+  Stocktaker stocktaker_{options_, identity_};
   Judge judge_;
-  standby::NextEvent next_event_{options_.origin.standby.etcd, identity_.key.channel};
-  Term term_ = 0;
-  bool offers_next_ = false;
+  Notifier notifier_;
+  const SegmentId last_end_ = read_notes(options_.origin.data).value_or(Notes{}).last_end();
+  int seconds_beyond_end_ = 0;
+  bool input_ended_ = false;
   std::int64_t relays_ = 0;
   std::int64_t disk_free_mb_ = 0;
   Instant end_due_ = kNever;
@@ -249,8 +270,23 @@ Instant last_on_air(const Path& data) {
   return host_now() - (wall_clock() - stored.born);
 }
 
-// Runs one event, and returns whether the organizer has asked for the next.
-Result<bool> set_up_and_run(BroadcastOptions options, const Report& report) {
+Result<> run_event(Station& station, const Report& report) {
+  const BroadcastOptions& options = station.options();
+  const Identity& identity = station.identity();
+  WatchPageOptions site = options.page;
+  site.on_air_at = last_on_air(options.origin.data);
+  std::tie(site.past.folder, site.past.key) = std::pair{options.origin.data, identity.key};
+  auto page =
+      WatchPage::open(site, options.origin.listen, identity.link, station.controls().store->now()->page);
+  if (!page) return fail("the watch page: {}", page.error());
+  if (page->link().starts_with("http:")) warn(kPlainPageWarning);
+  return Intake::start(options.sources, options.plan, station.controls(), identity.stream_id)
+      .and_then([&](Intake intake) {
+        return Director{station, std::move(intake), std::move(*page), report}.run();
+      });
+}
+
+Result<> set_up_and_run(BroadcastOptions& options, const Report& report) {
   // Before the router is asked: a start that is refused would close the ports of the one that runs.
   if (const auto port = UdpSocket::bind(options.origin.listen); !port) return fail("{}", port.error());
   auto identity = establish_identity(options);
@@ -260,38 +296,18 @@ Result<bool> set_up_and_run(BroadcastOptions options, const Report& report) {
   options.origin.own_tracker = identity->address;
   add_partners_trackers(options, *identity);
 
-  options.page.on_air_at = last_on_air(options.origin.data);
-  std::tie(options.page.past.folder, options.page.past.key) = std::pair{options.origin.data, identity->key};
-  const auto poster = read_poster(options.page.poster);
-  if (!poster) return fail("{}", poster.error());
-  auto page = WatchPage::open(options.page, options.origin.listen, identity->link,
-                              {options.page.title, options.page.starts_at, *poster});
-  if (!page) return fail("the watch page: {}", page.error());
-  if (page->link().starts_with("http:")) warn(kPlainPageWarning);
-  std::vector<Handout> handouts = handouts_for(*identity, page->link(), options);
-  auto room = ControlRoom::open({.address = options.control,
-                                 .token = identity->control_token,
-                                 .handouts = handouts,
-                                 .delay_ms = options.config.event.delay.value_or(0ms) / 1ms,
-                                 .uplink_kbps = kbps(options.config.uplink),
-                                 .net_cap_kbps = options.page.safety_net.empty()
-                                                     ? std::nullopt
-                                                     : std::optional{kbps(options.config.event.net_cap)}});
-  if (!room) return fail("--control: {}", room.error());
-  handouts.push_back({"Control room", room->url(), identity->control_token});
-  return Intake::start(options.sources, options.plan, identity->stream_key, identity->stream_id)
-      .and_then([&](Intake intake) {
-        Director director{options, *identity, std::move(intake), std::move(*page), std::move(*room), report};
-        return director.run(handouts).map([&] { return director.wants_next(); });
-      });
+  return Station::open(options, *identity).and_then([&](const std::unique_ptr<Station>& station) {
+    for (;; station->move_on()) {
+      Result<> outcome = run_event(*station, report);
+      if (!outcome || stop_requested() || options.exit_at_end) return outcome;
+    }
+  });
 }
 
 }  // namespace
 
 Result<> run_broadcast(BroadcastOptions options, const Report& report) {
-  Result<bool> goes_on = true;
-  while (goes_on.value_or(false)) goes_on = set_up_and_run(options, report);
-  return goes_on.map([](bool) {}).map_error(with_hint);
+  return set_up_and_run(options, report).map_error(with_hint);
 }
 
 }  // namespace mixcast

@@ -2,10 +2,10 @@
 
 #include <sodium.h>
 
-#include <atomic>
 #include <ctime>
 #include <nlohmann/json.hpp>
 
+#include "origin/api/routes.h"
 #include "origin/status/distribution.h"
 #include "platform/http/assets.h"
 #include "platform/os/system.h"
@@ -33,101 +33,7 @@ std::string who_may_have(const RungInfo& rung, const Level::Terms& terms) {
                               : "everyone";
 }
 
-}  // namespace
-
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Handout, label, text, secret)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Sample, viewers, playing, waiting, relays, browsers, decode_p50_ms,
-                                   decode_p99_ms, on_time, supply_kbps, need_kbps, origin_kbps, stream_kbps,
-                                   disk_free_mb, disk_lasts_s, net_kbps)
-
-struct ControlRoom::Site {
-  const std::string folder;
-  json status;
-  PlayerFeed preview;
-  std::atomic<bool> end_requested = false;
-  std::atomic<bool> next_requested = false;
-  std::atomic<standby::Request> request_to_election = standby::Request::kNone;
-
-  http::Response respond(const http::Request& request) {
-    const std::string path = request.path + "/";
-    if (path.size() < folder.size() || sodium_memcmp(path.data(), folder.data(), folder.size()) != 0) {
-      return {.status = 403,
-              .body = "The control room is private. `mixcast broadcast` prints its address.\n"};
-    }
-    if (path == folder) return {.status = 308, .location = folder};
-    const std::string name = request.path.substr(folder.size());
-    if (name == "status.json") {
-      return {.type = "application/json",
-              .body = status.dump(-1, ' ', false, json::error_handler_t::replace)};
-    }
-    if (name == "preview.ts")
-      return {.type = "video/mp2t", .stream = [this](auto page) { preview.add_page(host_now(), page); }};
-    if (name == "end" && request.method == "POST") {
-      end_requested = true;
-      return {};
-    }
-    if (name == "next" && request.method == "POST") {
-      if (status["offers_next"] == false)
-        return {.status = 409,
-                .body = "The next event can begin once this one has ended, unless the input is stdin.\n"};
-      next_requested = true;
-      return {};
-    }
-    if ((name == "handover" || name == "force") && request.method == "POST") {
-      request_to_election = name == "force" ? standby::Request::kForce : standby::Request::kHandOver;
-      return {};
-    }
-    return http::serve_asset(name.empty() ? "control.html" : name);
-  }
-};
-
-Result<ControlRoom> ControlRoom::open(Config config) {
-  const json status = {{"state", "waiting"},
-                       {"badge", "Starting"},
-                       {"offers_next", false},
-                       {"addresses", config.handouts},
-                       {"delay_ms", config.delay_ms},
-                       {"uplink_kbps", config.uplink_kbps},
-                       {"net_cap_kbps", config.net_cap_kbps ? json(*config.net_cap_kbps) : json()},
-                       {"warnings", json::array()},
-                       {"tips", json::array()},
-                       {"notices", json::array()},
-                       {"samples", json::array()}};
-  const std::shared_ptr<Site> site{new Site{.folder = "/" + config.token + "/", .status = status}};
-  append(site->status["samples"], Sample{}, kMaxSamples);
-  return http::Server::start(config.address, std::bind_front(&Site::respond, site))
-      .map([&](http::Server server) {
-        return ControlRoom{site, std::move(server)};
-      });
-}
-
-void ControlRoom::update(Verdict verdict, Sample sample) {
-  server_.post([site = site_, verdict = std::move(verdict), sample] {
-    site->status["state"] = verdict.state;
-    site->status["badge"] = verdict.badge;
-    site->status["warnings"] = site->status["faults"] = site->status["tips"] = json::array();
-    for (const Advice& advice : verdict.advice) {
-      site->status[advice.severity == Advice::Severity::kTip ? "tips" : "warnings"].push_back(advice.text);
-      if (advice.severity == Advice::Severity::kFault) site->status["faults"].push_back(advice.text);
-    }
-    append(site->status["samples"], sample, kMaxSamples);
-  });
-}
-
-void ControlRoom::update(const standby::Status& status) {
-  json shown{{"acting", status.acting},
-             {"term", status.term},
-             {"no_failover", status.no_failover.value_or("")},
-             {"no_fit_server", status.no_fit_server.has_value()},
-             {"tied", status.tied},
-             {"withheld", status.withheld.has_value()},
-             {"one_disk", status.one_disk || status.input_on_one_disk}};
-  for (const auto& partner : status.partners)
-    shown["partners"].push_back({{"address", partner.address.to_string()}, {"state", partner.state}});
-  server_.post([site = site_, shown = std::move(shown)] { site->status["standby"] = shown; });
-}
-
-void ControlRoom::update(const Distribution& distribution) {
+json describe(const Distribution& distribution) {
   const auto kbps = [](Rate rate) { return rate.bits_per_second / 1000; };
   const Level& level = distribution.level;
   json shown{{"servers_kbps", kbps(distribution.from_servers())},
@@ -146,13 +52,114 @@ void ControlRoom::update(const Distribution& distribution) {
   }
   for (const tracking::EdgeReport& edge : distribution.edges) {
     shown["edges"].push_back({{"name", edge.certificate.name},
+                              {"url", edge.url},
                               {"viewers", edge.audience.viewers},
                               {"http_viewers", edge.audience.http_viewers},
                               {"room", room_of(edge)},
                               {"busy", edge.busy},
                               {"sending_kbps", kbps(edge.sending)}});
   }
-  server_.post([site = site_, shown = std::move(shown)] { site->status["distribution"] = shown; });
+  return shown;
+}
+
+}  // namespace
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Handout, label, text, secret)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Sample, viewers, playing, waiting, relays, browsers, decode_p50_ms,
+                                   decode_p99_ms, on_time, supply_kbps, need_kbps, origin_kbps, stream_kbps,
+                                   disk_free_mb, disk_lasts_s, net_kbps)
+
+struct ControlRoom::Site {
+  const std::string token;
+  const std::string folder = "/" + token + "/";
+  api::Controls& controls;
+  json status;
+  PlayerFeed preview;
+
+  http::Response respond(const http::Request& request) {
+    const api::Call call{request, controls, status};
+    if (request.path.starts_with("/api/")) return api::respond(call, token);
+    const std::string path = request.path + "/";
+    if (path.size() < folder.size() || sodium_memcmp(path.data(), folder.data(), folder.size()) != 0) {
+      return {.status = 403,
+              .body = "The control room is private. `mixcast broadcast` prints its address.\n"};
+    }
+    if (path == folder) return {.status = 308, .location = folder};
+    const std::string name = request.path.substr(folder.size());
+    if (name == "preview.ts")
+      return {.type = "video/mp2t", .stream = [this](auto page) { preview.add_page(host_now(), page); }};
+    // These two are for scripts that are older than the API.
+    if (name == "status.json") return api::answer(api::describe_status(call, kMaxSamples));
+    if (name == "end" && request.method == "POST") {
+      controls.orders.end(controls.store->now()->settings.event);
+      return {};
+    }
+    if (request.method != "GET") return http::not_found();
+    return http::serve_asset(name.empty() ? "control.html" : name);
+  }
+
+  void reset() {
+    status.erase("standby");
+    status.update({{"state", "waiting"}, {"badge", "Starting"}});
+    status["warnings"] = status["faults"] = status["tips"] = json::array();
+  }
+};
+
+Result<ControlRoom> ControlRoom::open(const Config& config, api::Controls& controls) {
+  const json status = {{"addresses", json::array()},
+                       {"delay_ms", config.delay_ms},
+                       {"uplink_kbps", config.uplink_kbps},
+                       {"net_cap_kbps", config.net_cap_kbps ? json(*config.net_cap_kbps) : json()},
+                       {"distribution", describe(Distribution{})},
+                       {"notices", json::array()},
+                       {"samples", json::array()}};
+  const std::shared_ptr<Site> site{new Site{.token = config.token, .controls = controls, .status = status}};
+  site->reset();
+  append(site->status["samples"], Sample{}, kMaxSamples);
+  return http::Server::start(config.address, std::bind_front(&Site::respond, site),
+                             {.max_body_bytes = Poster::kMaxBytes})
+      .map([&](http::Server server) {
+        return ControlRoom{site, std::move(server)};
+      });
+}
+
+void ControlRoom::reset() {
+  server_.post([site = site_] { site->reset(); });
+}
+
+void ControlRoom::update(std::vector<Handout> handouts) {
+  server_.post([site = site_, handouts = std::move(handouts)] { site->status["addresses"] = handouts; });
+}
+
+void ControlRoom::update(Verdict verdict, Sample sample) {
+  server_.post([site = site_, verdict = std::move(verdict), sample] {
+    site->status["state"] = verdict.state;
+    site->status["badge"] = verdict.badge;
+    site->status["warnings"] = site->status["faults"] = site->status["tips"] = json::array();
+    for (const Advice& advice : verdict.advice) {
+      site->status[advice.severity == Advice::Severity::kTip ? "tips" : "warnings"].push_back(advice.text);
+      if (advice.severity == Advice::Severity::kFault) site->status["faults"].push_back(advice.text);
+    }
+    append(site->status["samples"], sample, kMaxSamples);
+  });
+}
+
+void ControlRoom::update(const standby::Status& status) {
+  json shown{{"acting", status.acting},
+             {"term", status.term},
+             {"partners", json::array()},
+             {"no_failover", status.no_failover.value_or("")},
+             {"no_fit_server", status.no_fit_server.has_value()},
+             {"tied", status.tied},
+             {"withheld", status.withheld.has_value()},
+             {"one_disk", status.one_disk || status.input_on_one_disk}};
+  for (const auto& partner : status.partners)
+    shown["partners"].push_back({{"address", partner.address.to_string()}, {"state", partner.state}});
+  server_.post([site = site_, shown = std::move(shown)] { site->status["standby"] = shown; });
+}
+
+void ControlRoom::update(const Distribution& distribution) {
+  server_.post([site = site_, shown = describe(distribution)] { site->status["distribution"] = shown; });
 }
 
 void ControlRoom::notice(std::string text) {
@@ -167,16 +174,9 @@ void ControlRoom::preview(Segment segment) {
   });
 }
 
-bool ControlRoom::end_requested() const { return site_->end_requested; }
-
-void ControlRoom::offer_next() {
-  server_.post([site = site_] { site->status["offers_next"] = true; });
-}
-
-bool ControlRoom::next_requested() const { return site_->next_requested; }
-
-standby::Request ControlRoom::take_request() {
-  return site_->request_to_election.exchange(standby::Request::kNone);
+std::string ControlRoom::api_url() const {
+  return fmt::format("http://{}{}", server_.address().to_string(),
+                     api::kRoot.substr(0, api::kRoot.size() - 1));
 }
 
 std::string ControlRoom::url() const { return "http://" + server_.address().to_string() + site_->folder; }

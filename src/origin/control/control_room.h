@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/segment.h"
+#include "origin/api/api.h"
 #include "origin/control/verdict.h"
 #include "platform/http/server.h"
 
@@ -38,31 +39,29 @@ struct Sample {
   std::int64_t net_kbps = 0;       // From the safety net.
 };
 
-// The organizer's page. It lies under a secret path, even on loopback, which other users of the machine
-// share.
+// Serves the API, and the organizer's page that uses it. The page lies under a secret path, even on loopback,
+// which other users of the machine share. That secret is also the API's token.
 class ControlRoom {
  public:
   struct Config {
     Address address;
     std::string token;
-    std::vector<Handout> handouts;
     std::int64_t delay_ms = 0;  // Zero: each viewer chooses its own.
     std::int64_t uplink_kbps = 0;
     std::optional<std::int64_t> net_cap_kbps;  // Only with a safety net. Zero: no cap.
   };
-  static Result<ControlRoom> open(Config config);
+  static Result<ControlRoom> open(const Config& config, api::Controls& controls);
 
+  // Forgets the last event's verdict.
+  void reset();
+  void update(std::vector<Handout> handouts);
   void update(Verdict verdict, Sample sample);
   void update(const standby::Status& status);
   void update(const Distribution& distribution);
   void notice(std::string text);
   void preview(Segment segment);
 
-  [[nodiscard]] bool end_requested() const;
-  // Once the event has ended: from now on the organizer may ask for another.
-  void offer_next();
-  [[nodiscard]] bool next_requested() const;
-  [[nodiscard]] standby::Request take_request();
+  [[nodiscard]] std::string api_url() const;
   [[nodiscard]] std::string url() const;
 
  private:

@@ -16,8 +16,7 @@ bool is_behind_nat(const Identity& identity) {
 }
 
 void add_source(std::vector<Handout>& handouts, const Source& source, const Identity& identity,
-                const Address& listen) {
-  const std::string& key = identity.stream_key;
+                const std::string& key, const Address& listen) {
   const auto add = [&](const char* label, const std::string& tail, const std::string& secret) {
     const auto url = [&](const std::string& host) {
       return fmt::format("{}://{}{}", source.kind, host, tail);
@@ -59,14 +58,15 @@ bool stdout_is_a_log() {
 
 }  // namespace
 
-std::vector<Handout> handouts_for(const Identity& identity, const std::string& page_link,
-                                  const BroadcastOptions& options) {
+std::vector<Handout> handouts_for(const Identity& identity, const std::string& stream_key,
+                                  const std::string& page_link, const BroadcastOptions& options) {
   std::vector<Handout> handouts{{"Link to share", page_link}, {"Link for relays", identity.link.to_string()}};
   if (is_behind_nat(identity)) {
     const EventLink near{{guess_own_address(options.origin.listen).to_string()}, identity.link.channel};
     handouts.push_back({"To watch here", "mixcast watch --no-upload " + near.to_string()});
   }
-  for (const Source& source : options.sources) add_source(handouts, source, identity, options.origin.listen);
+  for (const Source& source : options.sources)
+    add_source(handouts, source, identity, stream_key, options.origin.listen);
   return handouts;
 }
 

@@ -10,8 +10,8 @@ namespace mixcast {
 // the addresses that the encoder, the audience and the organizer hold.
 struct Identity {
   EventKey key;
-  std::string stream_key;
-  std::string stream_id;  // It keeps an SRT encoder apart from strangers who flood the port.
+  std::string stream_key;  // Unless the API has set another.
+  std::string stream_id;   // It keeps an SRT encoder apart from strangers who flood the port.
   std::string control_token;
   std::string host;  // As in the link.
   Address address;   // Ours, as viewers reach it.

@@ -6,6 +6,8 @@
 #include <ranges>
 #include <utility>
 
+#include "origin/api/controls.h"
+
 namespace mixcast {
 namespace {
 
@@ -29,12 +31,13 @@ std::vector<std::string> ingest_words(const std::vector<Source>& sources, const 
 }  // namespace
 
 Result<Intake> Intake::start(const std::vector<Source>& sources, const InputPlan& plan,
-                             const std::string& stream_key, const std::string& stream_id) {
+                             api::Controls& controls, const std::string& stream_id) {
   Intake intake;
   if (sources.front().kind == "stdin" && plan.to_words().empty()) {
     intake.video_.reading = Fd{dup(STDIN_FILENO)};
     return intake;
   }
+  if (sources.front().is_on_network()) intake.controls_ = &controls;
   intake.opened_ = host_now();
   intake.plays_file_ = sources.front().kind == "file";
   intake.video_ = Pipe::open();
@@ -42,7 +45,7 @@ Result<Intake> Intake::start(const std::vector<Source>& sources, const InputPlan
   // What does not fit is lost: news must never hold up the video.
   for (const Fd* end : {&intake.news_.reading, &intake.news_.writing}) fcntl(end->get(), F_SETFL, O_NONBLOCK);
   intake.command_ = {.words = ingest_words(sources, plan),
-                     .secrets = {"MIXCAST_STREAM_KEY=" + stream_key, "MIXCAST_STREAM_ID=" + stream_id},
+                     .secrets = {"MIXCAST_STREAM_ID=" + stream_id},
                      .output = intake.video_.writing.get(),
                      .errors = intake.news_.writing.get()};
   for (const Source& source : sources)
@@ -53,7 +56,14 @@ Result<Intake> Intake::start(const std::vector<Source>& sources, const InputPlan
 }
 
 Result<> Intake::run_ingest() {
-  return Child::start(command_).map([&](Child child) { ingest_.emplace(std::move(child)); });
+  Command command = command_;
+  Fd orders;
+  if (controls_ != nullptr) {
+    orders = controls_->ingest.connect();
+    command.input = orders.get();
+    command.secrets.push_back("MIXCAST_STREAM_KEY=" + controls_->store->now()->stream_key);
+  }
+  return Child::start(command).map([&](Child child) { ingest_.emplace(std::move(child)); });
 }
 
 Result<> Intake::await_ready() {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "media/input_plan.h"
+#include "origin/api/api.h"
 #include "origin/control/source.h"
 #include "platform/os/child.h"
 #include "platform/os/pipe.h"
@@ -17,7 +18,7 @@ class Intake {
  public:
   // Returns once the sources' ports are open.
   static Result<Intake> start(const std::vector<Source>& sources, const InputPlan& plan,
-                              const std::string& stream_key, const std::string& stream_id);
+                              api::Controls& controls, const std::string& stream_id);
 
   [[nodiscard]] int fd() const { return video_.reading.get(); }
   [[nodiscard]] Instant opened() const { return opened_; }
@@ -32,6 +33,7 @@ class Intake {
   Result<> await_ready();
   std::vector<std::string> read_news();
 
+  api::Controls* controls_ = nullptr;  // Only for sources on the network.
   Pipe video_;
   Pipe news_;
   std::vector<std::string> early_news_;  // What came along with "ready".

@@ -1,0 +1,54 @@
+#include "origin/api/requests.h"
+#include "origin/api/routes.h"
+
+namespace mixcast::api {
+namespace {
+
+Reply answer_page(const Snapshot& now) { return answer(describe_page(now)); }
+
+http::Response change_poster(const Call& call, const SharedPoster& poster) {
+  const auto edit = [poster](Settings& settings) {
+    settings.set_poster(poster);
+    return Outcome<>{};
+  };
+  return change(call, edit, answer_page);
+}
+
+}  // namespace
+
+json describe_page(const Snapshot& now) {
+  const auto& [title, starts_at, poster] = now.page;
+  return {{kTitle, title},
+          {kStartsAt, starts_at.empty() ? json() : json(starts_at)},
+          {kPoster,
+           poster ? json{{"type", poster->type}, {"bytes", poster->bytes.size()}, {"sha256", poster->sha256}}
+                  : json()}};
+}
+
+Reply get_page(const Call& call) { return answer_page(*call.controls.store->now()); }
+
+Reply change_page(const Call& call) {
+  return parse_page(call.request.body).map([&](const Values& values) {
+    const auto edit = [values](Settings& settings) {
+      for (const auto& [name, value] : values) settings.values[name] = value;
+      return Outcome<>{};
+    };
+    return change(call, edit, answer_page);
+  });
+}
+
+Reply get_poster(const Call& call) {
+  const SharedPoster poster = call.controls.store->now()->page.poster;
+  if (!poster) return refuse(404, "no_poster", "the page has no poster");
+  return http::Response{.type = poster->type, .shared_body = http::SharedBody{poster->bytes, poster}};
+}
+
+Reply set_poster(const Call& call) {
+  const auto poster = make_poster(call.request.body);
+  if (!poster) return refuse(415, "not_a_picture", "{}, as the body itself", poster.error());
+  return change_poster(call, *poster);
+}
+
+Reply delete_poster(const Call& call) { return change_poster(call, nullptr); }
+
+}  // namespace mixcast::api

@@ -1,0 +1,150 @@
+#include "origin/api/requests.h"
+
+#include <fmt/format.h>
+
+#include <charconv>
+#include <chrono>
+#include <nlohmann/json.hpp>
+#include <regex>
+
+namespace mixcast::api {
+namespace {
+
+using nlohmann::json;
+
+constexpr std::size_t kMaxJsonBytes = 4096;
+constexpr std::size_t kMaxUrlBytes = 1000;
+
+template <typename... Args>
+tl::unexpected<Refusal> invalid(fmt::format_string<Args...> format, Args&&... args) {
+  return refuse(400, "invalid_value", format, std::forward<Args>(args)...);
+}
+
+Outcome<json> parse_object(std::string_view body, const std::vector<std::string>& members) {
+  if (body.size() > kMaxJsonBytes)
+    return refuse(413, "too_large", "a JSON body has at most {} bytes", kMaxJsonBytes);
+  json object = json::parse(body, nullptr, false);
+  if (!object.is_object()) return refuse(400, "invalid_json", "the body must be a JSON object, in UTF-8");
+  for (const auto& member : object.items()) {
+    if (std::ranges::count(members, member.key()) == 0)
+      return refuse(400, "unknown_member", "'{}' is not known here. The members are: [{}]", member.key(),
+                    fmt::join(members, ", "));
+  }
+  return object;
+}
+
+Outcome<std::string> parse_text(std::string_view body, const std::string& member) {
+  return parse_object(body, {member}).and_then([&](json object) -> Outcome<std::string> {
+    if (!object[member].is_string()) return invalid("'{}' is required, as a string", member);
+    return object[member].get<std::string>();
+  });
+}
+
+bool is_plain(const std::string& text, std::size_t least, std::size_t most) {
+  const auto plain = [](unsigned char letter) {
+    return std::isalnum(letter) != 0 || letter == '-' || letter == '_';
+  };
+  return text.size() >= least && text.size() <= most && std::ranges::all_of(text, plain);
+}
+
+bool is_title(const std::string& text) {
+  const auto begins_character = [](unsigned char byte) { return (byte & 0xc0) != 0x80; };
+  const auto is_control = [](unsigned char byte) { return byte < ' ' || byte == 0x7f; };
+  return std::cmp_less_equal(std::ranges::count_if(text, begins_character), kMaxTitleCharacters) &&
+         std::ranges::none_of(text, is_control);
+}
+
+}  // namespace
+
+bool is_moment(const std::string& text) {
+  static const std::regex moment{
+      R"((\d{4})-(\d\d)-(\d\d)T([01]\d|2[0-3]):[0-5]\d(:[0-5]\d(\.\d{1,9})?)?(Z|[+-]([01]\d|2[0-3]):[0-5]\d))"};
+  std::smatch date;
+  return std::regex_match(text, date, moment) &&
+         (std::chrono::year{std::stoi(date[1])} / std::stoi(date[2]) / std::stoi(date[3])).ok();
+}
+
+bool is_good_stream_key(const std::string& key) { return is_plain(key, 10, 64); }
+
+std::optional<WebhookUrl> split_url(const std::string& url) {
+  static const std::regex server{
+      R"((https?)://([A-Za-z0-9._-]{1,253}|\[[0-9A-Fa-f:.]{2,45}\])(:([1-9]\d{0,4}))?)"};
+  const auto is_visible = [](char letter) { return letter > ' ' && letter <= '~' && letter != '#'; };
+  std::smatch parts;
+  if (url.size() > kMaxUrlBytes || !std::ranges::all_of(url, is_visible) ||
+      !std::regex_search(url, parts, server, std::regex_constants::match_continuous))
+    return std::nullopt;
+  const int usual_port = parts[1] == "https" ? 443 : 80;
+  const int port = parts[4].matched ? std::stoi(parts[4]) : usual_port;
+  std::string target = parts.suffix();
+  if (target.empty() || target.starts_with('?')) target.insert(target.begin(), '/');
+  if (port > UINT16_MAX || !target.starts_with('/')) return std::nullopt;
+  return WebhookUrl{fmt::format("{}://{}:{}", parts.str(1), parts.str(2), port), target};
+}
+
+Outcome<> parse_nothing(std::string_view body) {
+  return parse_object(body.empty() ? "{}" : body, {}).map([](const json&) {});
+}
+
+Outcome<Values> parse_page(std::string_view body) {
+  return parse_object(body, {kTitle, kStartsAt}).and_then([](const json& object) -> Outcome<Values> {
+    Values values;
+    for (const auto& member : object.items()) {
+      if (!member.value().is_string() && !member.value().is_null())
+        return invalid("'{}' must be a string or null", member.key());
+      const std::string& text = values[member.key()] =
+          member.value().is_null() ? "" : member.value().get<std::string>();
+      if (member.key() == kTitle && !is_title(text))
+        return invalid("'title' is one line of at most {} characters", kMaxTitleCharacters);
+      if (member.key() == kStartsAt && !text.empty() && !is_moment(text))
+        return invalid("'starts_at' is a time with its zone, such as 2030-06-01T19:00+02:00");
+    }
+    return values;
+  });
+}
+
+Outcome<std::string> parse_stream_key(std::string_view body) {
+  auto key = parse_text(body, "key");
+  if (key && !is_good_stream_key(*key)) return invalid("'key' is 10 to 64 letters, digits, '-' and '_'");
+  return key;
+}
+
+Outcome<bool> parse_drained(std::string_view body) {
+  return parse_object(body, {"drained"}).and_then([](json object) -> Outcome<bool> {
+    if (!object["drained"].is_boolean()) return invalid("'drained' is required, as true or false");
+    return object["drained"].get<bool>();
+  });
+}
+
+Outcome<Term> parse_term(std::string_view body) {
+  return parse_object(body, {"term"}).and_then([](json object) -> Outcome<Term> {
+    const json& term = object["term"];
+    if (!term.is_number_unsigned() || !std::in_range<Term>(term.get<std::uint64_t>()))
+      return invalid("'term' is required: it is the number in the status's standby.term");
+    return term.get<Term>();
+  });
+}
+
+Outcome<std::string> parse_webhook_url(std::string_view body) {
+  auto url = parse_text(body, "url");
+  if (url && !split_url(*url))
+    return invalid(
+        "'url' is an http:// or https:// URL of at most {} ASCII characters, without a user or a fragment",
+        kMaxUrlBytes);
+  return url;
+}
+
+Outcome<EventNumber> parse_event_id(std::string_view text) {
+  EventNumber id = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), id);
+  if (error != std::errc{} || end != text.end() || id < 1)
+    return invalid("an event's id is a number from 1, as in the status's event.id");
+  return id;
+}
+
+Outcome<> check_webhook_name(const std::string& name) {
+  if (!is_plain(name, 1, 32)) return invalid("a webhook's name is 1 to 32 letters, digits, '-' and '_'");
+  return {};
+}
+
+}  // namespace mixcast::api

@@ -1,0 +1,46 @@
+#include "origin/api/routes.h"
+
+#include <future>
+
+namespace mixcast::api {
+
+http::Response answer(const json& body, int status) {
+  return {.status = status,
+          .type = "application/json",
+          .body = body.dump(-1, ' ', false, json::error_handler_t::replace) + "\n"};
+}
+
+http::Response to_response(Reply reply) {
+  if (reply) return std::move(*reply);
+  const Refusal& why = reply.error();
+  return answer({{"error", {{"code", why.code}, {"message", why.message}}}}, why.status);
+}
+
+http::Response await(std::function<std::optional<http::Response>()> poll, http::Response otherwise) {
+  otherwise.hold = 15s;
+  otherwise.await = std::move(poll);
+  return otherwise;
+}
+
+http::Response defer(const std::function<void(std::function<void(Reply)>)>& begin) {
+  const auto promise = std::make_shared<std::promise<Reply>>();
+  const auto poll = [promise, reply = promise->get_future().share()] {
+    return reply.wait_for(0s) == std::future_status::ready ? std::optional{to_response(reply.get())}
+                                                           : std::nullopt;
+  };
+  begin([promise](Reply reply) { promise->set_value(std::move(reply)); });
+  return await(poll, to_response(refuse(503, "timeout",
+                                        "it is not done yet, as when the disk hangs. Repeat the request")));
+}
+
+http::Response change(const Call& call, SettingsStore::Edit edit,
+                      std::function<Reply(const Snapshot&)> then) {
+  SettingsStore& store = *call.controls.store;
+  return defer([&](const std::function<void(Reply)>& reply) {
+    store.change(std::move(edit), [&store, reply, then = std::move(then)](const Outcome<>& outcome) {
+      reply(outcome ? then(*store.now()) : tl::unexpected{outcome.error()});
+    });
+  });
+}
+
+}  // namespace mixcast::api

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <functional>
+#include <mutex>
+#include <thread>
+
+#include "origin/api/refusal.h"
+#include "origin/api/settings_file.h"
+#include "origin/api/shared_settings.h"
+
+namespace mixcast::api {
+
+// The settings as they apply to this server at one moment.
+struct Snapshot {
+  Settings settings;
+  PageDetails page;  // The settings' values, or else the flags'.
+  std::string stream_key;
+  EventNumber own_event = 0;  // The one that this server runs, or last ran. A partner may have begun another.
+  // Since its start, a server with partners has heard from etcd which event is on. Until then it guesses.
+  bool knows_event = false;
+};
+
+// Keeps the settings on disk and, with partners, in etcd. A change counts once etcd has it, or without
+// partners the disk. All of that happens on a thread of its own, so no method blocks but finish().
+class SettingsStore {
+ public:
+  struct Config {
+    Path folder;
+    PageDetails page;  // By the flags.
+    std::string stream_key;
+    standby::EtcdConfig etcd;
+    EventKey key;
+  };
+  // It may be called again, if a partner's change comes between.
+  using Edit = std::function<Outcome<>(Settings&)>;
+  using Done = std::function<void(const Outcome<>&)>;
+
+  static Result<std::unique_ptr<SettingsStore>> open(Config config);
+
+  // Call it once the data folder is known to be ours, since nothing is written before. `on_change` is called
+  // on the store's thread whenever something may have changed, and before the `done` of that change.
+  void start(std::function<void(const Snapshot&)> on_change);
+  [[nodiscard]] std::shared_ptr<const Snapshot> now() const;
+  // `done` is called on the store's thread. An edit that refuses changes nothing.
+  void change(Edit edit, Done done);
+
+  // This server runs the newest event from now on.
+  void enter_newest();
+  // It carries video, though its event is over. So it is in the newest event, or has begun another.
+  void join_newest();
+  // Its event has ended. `find_ordinal` is called first, on the store's thread.
+  void note_end(std::function<std::uint32_t()> find_ordinal);
+  // Waits for all that has been asked. Later requests are not carried out.
+  void finish() { thread_ = {}; }
+
+ private:
+  SettingsStore(Config config, SettingsFile file, std::optional<SharedSettings> shared);
+
+  void post(std::function<void()> job);
+  void run(const std::stop_token& stop);
+  [[nodiscard]] Settings with_own_changes(Settings settings) const;
+  Outcome<> commit(const Edit& edit);
+  Outcome<Settings> agree(const Edit& edit, Outcome<>& edited);
+  void publish(const Settings& settings);
+
+  const Config config_;
+  // Only for the store's thread.
+  SettingsFile file_;
+  std::optional<SharedSettings> shared_;
+  Settings settings_;
+  bool is_new_ = true;      // Its changed flags are not in `settings_` yet.
+  bool is_joining_ = true;  // Its event is the newest, or the next if that has ended.
+  std::string complaint_;
+  std::function<void(const Snapshot&)> on_change_;
+
+  mutable std::mutex mutex_;  // For the rest.
+  std::shared_ptr<const Snapshot> snapshot_ = std::make_shared<Snapshot>();
+  std::deque<std::function<void()>> jobs_;
+  std::condition_variable_any posted_;
+  std::jthread thread_;
+};
+
+}  // namespace mixcast::api

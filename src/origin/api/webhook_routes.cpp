@@ -1,0 +1,51 @@
+#include "origin/api/requests.h"
+#include "origin/api/routes.h"
+
+namespace mixcast::api {
+namespace {
+
+constexpr std::size_t kMaxWebhooks = 8;
+
+json describe(const std::string& name, const Webhook::Status& webhook) {
+  return {{"name", name},
+          {"url", webhook.url},
+          {"secret", webhook.secret},
+          {"pending", webhook.pending},
+          {"dropped", webhook.dropped},
+          {"last_error", webhook.last_error.empty() ? json() : json(webhook.last_error)}};
+}
+
+http::Response answer_list(const Webhooks& webhooks) {
+  json list = json::array();
+  for (const auto& [name, status] : webhooks.statuses()) list.push_back(describe(name, status));
+  return answer({{"webhooks", list}});
+}
+
+}  // namespace
+
+Reply list_webhooks(const Call& call) { return answer_list(call.controls.webhooks); }
+
+Reply set_webhook(const Call& call) {
+  const auto url =
+      check_webhook_name(call.name).and_then([&] { return parse_webhook_url(call.request.body); });
+  if (!url) return tl::unexpected{url.error()};
+  const auto edit = [name = call.name, url = *url](Settings& settings) -> Outcome<> {
+    settings.webhooks[name] = url;
+    if (settings.webhooks.size() <= kMaxWebhooks) return {};
+    return refuse(409, "too_many", "there are at most {} webhooks", kMaxWebhooks);
+  };
+  return change(call, edit, [&webhooks = call.controls.webhooks, name = call.name](const Snapshot&) {
+    return answer(describe(name, webhooks.statuses().at(name)));
+  });
+}
+
+Reply delete_webhook(const Call& call) {
+  const auto edit = [name = call.name](Settings& settings) {
+    settings.webhooks.erase(name);
+    return Outcome<>{};
+  };
+  return change(call, edit,
+                [&webhooks = call.controls.webhooks](const Snapshot&) { return answer_list(webhooks); });
+}
+
+}  // namespace mixcast::api

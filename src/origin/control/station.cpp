@@ -1,0 +1,118 @@
+#include "origin/control/station.h"
+
+#include "base/crypto/hex.h"
+#include "origin/archive/high_water.h"
+#include "origin/control/handouts.h"
+#include "platform/os/stop.h"
+
+namespace mixcast {
+namespace {
+
+constexpr const char* kFolder = "api";
+
+}  // namespace
+
+Result<std::unique_ptr<Station>> Station::open(const BroadcastOptions& options, const Identity& identity) {
+  auto store = read_poster(options.page.poster).and_then([&](const SharedPoster& poster) {
+    return api::SettingsStore::open({.folder = options.origin.data / kFolder,
+                                     .page = {options.page.title, options.page.starts_at, poster},
+                                     .stream_key = identity.stream_key,
+                                     .etcd = options.origin.standby.etcd,
+                                     .key = identity.key});
+  });
+  if (!store) return fail("{}", store.error());
+  std::unique_ptr<Station> station{new Station{options, identity, std::move(*store)}};
+  const auto kbps = [](Rate rate) { return rate.bits_per_second / 1000; };
+  ControlRoom::Config config{.address = options.control,
+                             .token = identity.control_token,
+                             .delay_ms = options.config.event.delay.value_or(0ms) / 1ms,
+                             .uplink_kbps = kbps(options.config.uplink)};
+  if (!options.page.safety_net.empty()) config.net_cap_kbps = kbps(options.config.event.net_cap);
+  auto room = ControlRoom::open(config, station->controls_);
+  if (!room) return fail("--control: {}", room.error());
+  station->room_.emplace(std::move(*room));
+  return station;
+}
+
+Station::Station(const BroadcastOptions& options, const Identity& identity,
+                 std::unique_ptr<api::SettingsStore> store)
+    : options_(options),
+      identity_(identity),
+      controls_{.has_next_event = !options.exit_at_end,
+                .webhooks{options.origin.data / kFolder, identity.key, identity.link.trackers.front()},
+                .store = std::move(store)},
+      stream_key_(controls_.store->now()->stream_key) {}
+
+Station::~Station() {
+  controls_.store->finish();
+  for (const Instant began = host_now();
+       controls_.webhooks.is_delivering() && host_now() - began < (stop_requested() ? 300ms : 5s);)
+    std::this_thread::sleep_for(10ms);
+}
+
+void Station::note_start(const std::string& page_link) {
+  controls_.phase = api::Phase::kOpen;
+  if (!std::exchange(has_started_, true)) {
+    controls_.webhooks.follow(controls_.store->now()->settings.webhooks);
+    controls_.store->start(std::bind_front(&Station::follow, this));
+  }
+  show_addresses(page_link);
+}
+
+// Partners give the message one id, so that a receiver takes it once.
+void Station::note_end(SegmentId last_end) {
+  controls_.phase = api::Phase::kEnded;
+  controls_.store->note_end([this, last_end] {
+    const auto now = controls_.store->now();
+    const HighWater stored = read_high_water(options_.origin.data).value_or(HighWater{});
+    // A standby may only have caught up with an earlier event.
+    const auto has_it = [&](const auto& ended) {
+      return ended.first < now->own_event && ended.second == stored.event.ordinal;
+    };
+    const bool was_copied =
+        !options_.origin.standby.partners.empty() && std::ranges::any_of(now->settings.ended, has_it);
+    const std::uint32_t ordinal = stored.number > last_end && !was_copied ? stored.event.ordinal : 0;
+    const std::string id =
+        fmt::format("{} {} {}", to_hex(identity_.key.channel), now->own_event, stored.event.random);
+    controls_.webhooks.send(
+        {.type = "event.ended",
+         .data = {{"event", now->own_event},
+                  {"recording", ordinal != 0 ? nlohmann::json(ordinal) : nlohmann::json()}},
+         .id = sha256_hex(bytes_of(id)).substr(0, 32)});
+    controls_.webhooks.wait_for_disk();
+    return ordinal;
+  });
+}
+
+bool Station::is_behind() const {
+  const auto now = controls_.store->now();
+  return now->settings.event > now->own_event && !now->settings.has_ended();
+}
+
+void Station::move_on() {
+  controls_.phase = api::Phase::kStarting;
+  controls_.store->enter_newest();
+  room_->reset();
+}
+
+void Station::follow(const api::Snapshot& now) {
+  controls_.webhooks.follow(now.settings.webhooks);
+  if (std::exchange(stream_key_, now.stream_key) == now.stream_key) return;
+  controls_.ingest.set_key(stream_key_).or_else(warn);
+  room_->notice("the stream key has changed");
+  show_addresses();
+}
+
+void Station::show_addresses(const std::optional<std::string>& page_link) {
+  const std::scoped_lock lock{addresses_mutex_};
+  page_link_ = page_link.value_or(page_link_);
+  std::vector<Handout> handouts =
+      handouts_for(identity_, controls_.store->now()->stream_key, page_link_, options_);
+  room_->update(handouts);
+  handouts.push_back({"Control room", room_->url(), identity_.control_token});
+  handouts.push_back({"API address", room_->api_url()});
+  handouts.push_back({"API token", identity_.control_token, identity_.control_token});
+  hand_out(std::move(handouts), options_.origin.data);
+}
+
+}  // namespace mixcast

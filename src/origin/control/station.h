@@ -1,0 +1,47 @@
+#pragma once
+
+#include "origin/api/controls.h"
+#include "origin/control/control_room.h"
+#include "origin/control/identity.h"
+
+namespace mixcast {
+
+// What a broadcast keeps from one event to the next: the API, its settings and the control room.
+class Station {
+ public:
+  static Result<std::unique_ptr<Station>> open(const BroadcastOptions& options, const Identity& identity);
+  Station(const Station&) = delete;
+  // Gives webhooks a moment to tell of the end.
+  ~Station();
+
+  // An event's origin runs, with its watch page at that link.
+  void note_start(const std::string& page_link);
+  // That event's end is in the archive. Its segments lie above `last_end`. It does not block.
+  void note_end(SegmentId last_end);
+  // Whether a script, the control room or a partner has begun a later event than this server's.
+  [[nodiscard]] bool is_behind() const;
+  void move_on();
+
+  [[nodiscard]] const BroadcastOptions& options() const { return options_; }
+  [[nodiscard]] const Identity& identity() const { return identity_; }
+  [[nodiscard]] api::Controls& controls() { return controls_; }
+  [[nodiscard]] ControlRoom& room() { return *room_; }
+
+ private:
+  Station(const BroadcastOptions& options, const Identity& identity,
+          std::unique_ptr<api::SettingsStore> store);
+
+  void follow(const api::Snapshot& now);
+  void show_addresses(const std::optional<std::string>& page_link = {});
+
+  const BroadcastOptions& options_;
+  const Identity& identity_;
+  api::Controls controls_;
+  std::optional<ControlRoom> room_;
+  bool has_started_ = false;
+  std::string stream_key_;  // That mixcast-ingest has. Only for the store's thread.
+  std::mutex addresses_mutex_;
+  std::string page_link_;
+};
+
+}  // namespace mixcast

@@ -1,0 +1,45 @@
+// The control room's calls to the API. The secret folder of its page is also the token.
+
+const headers = { Authorization: `Bearer ${location.pathname.split("/").at(-2)}` };
+const NO_ANSWER = "“mixcast broadcast” did not confirm that. Check that it is running, and try again.";
+
+/**
+ * Resolves to the answer, or to null if there is none.
+ * @param {string} path
+ * @returns {Promise<any>}
+ */
+function read(path) {
+  return fetch(`../api/v1/${path}`, { headers, signal: AbortSignal.timeout(3000) })
+    .then((answer) => (answer.ok ? answer.json() : null))
+    .catch(() => null);
+}
+
+/**
+ * Calls `render` about once a second with what `read` gives.
+ * @param {string} path
+ * @param {(answer: any) => void} render
+ */
+export async function follow(path, render) {
+  for (;;) {
+    render(await read(path));
+    await new Promise((resolve) => setTimeout(resolve, 1000));
+  }
+}
+
+/**
+ * Resolves to whether it was done. If not, the organizer is told why.
+ * @param {string} method
+ * @param {string} path
+ * @param {object} [content] A file, or else JSON.
+ */
+export async function order(method, path, content) {
+  const body = content instanceof Blob ? content : JSON.stringify(content);
+  try {
+    const answer = await fetch(`../api/v1/${path}`, { method, headers, body, signal: AbortSignal.timeout(20_000) });
+    if (!answer.ok) alert(`That was not done: ${(await answer.json()).error.message}`);
+    return answer.ok;
+  } catch {
+    alert(NO_ANSWER);
+    return false;
+  }
+}
