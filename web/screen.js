@@ -16,6 +16,7 @@ export class Screen {
   onUpdate;
   rewind; // From rewind/index.js, once that is loaded.
   #live; // The viewer's status. While the past plays, #status is another.
+  #plainTitle = document.title;
   #story = new Story();
   #status;
   #figuresAt = 0;
@@ -29,7 +30,7 @@ export class Screen {
   // `event` is as event.js has it.
   describe(event) {
     this.event = event;
-    if (event.title) show({ title: (document.title = event.title) });
+    show({ title: (document.title = event.title || this.#plainTitle) });
     if (event.poster && event.poster !== byId("poster").src) byId("poster").src = event.poster;
     byId("poster").hidden = !event.poster;
     this.#showState();

@@ -11,6 +11,8 @@ std::optional<std::string> ailment_of(const EdgeStatus& status) {
     return fmt::format("{}: give --ticket one from `mixcast ticket --relay`",
                        status.ticket_flaw ? reason_for(*status.ticket_flaw) : "the ticket is not a relay's");
   }
+  if (status.is_drained) return "the organizer has drained this edge";
+  if (status.is_idle) return "the event has ended";
   if (!status.has_stream) return "no video comes from the origin";
   return std::nullopt;
 }

@@ -1,8 +1,10 @@
 #include "edge/run_edge.h"
 
 #include "edge/http/relay_site.h"
+#include "edge/page_documents.h"
 #include "edge/shard/feeder.h"
 #include "edge/shard_thread.h"
+#include "platform/net/loop.h"
 #include "platform/os/stop.h"
 #include "protocol/mesh/viewer.h"
 
@@ -25,6 +27,7 @@ class EdgeHost {
         registration_(real_crypto(), channel_, config.credential, feeder.trackers, fresh_seed()) {}
 
   Result<> open_shards() {
+    shards_.clear();
     for (int i = 0; i < config_.shards; ++i) {
       auto socket = UdpSocket::bind(tracking::shard_at(options_.listen, i));
       if (!socket) return fail("--listen: {}", socket.error());
@@ -50,12 +53,30 @@ class EdgeHost {
   }
 
   Result<> run(const ViewerConfig& feeder) {
-    ViewerOptions relay{.listen = {options_.listen.ip}};
+    // The trackers know an edge by this port, so it stays the same.
+    Result<> outcome = UdpSocket::bind({options_.listen.ip}).map([&](const UdpSocket& socket) {
+      feeder_port_ = {options_.listen.ip, socket.local_address().port};
+    });
+    while (outcome && !stop_requested()) {
+      outcome = serve(feeder);
+      if (!outcome || stop_requested()) break;
+      inform(is_drained() ? "drained by the organizer" : "the event has ended; waiting for the next");
+      outcome = idle();
+      if (!outcome || stop_requested()) break;
+      inform("serving again");
+      outcome = open_shards();
+    }
+    return outcome ? outcome_ : outcome;
+  }
+
+ private:
+  Result<> serve(const ViewerConfig& feeder) {
+    ViewerOptions relay{.listen = feeder_port_};
     relay.on_verified = [&](const HeldSegment& segment) {
       const auto body = std::make_shared<const Body>(*segment.body());
       for (ShardThread& shard : shards_) shard.add(body, segment.seal_signature());
     };
-    relay.on_stats = [&](const ViewerStats& stats) { tell_status(stats); };
+    relay.on_stats = [&](const ViewerStats& stats) { take_stock(stats); };
     if (site_) site_->attach(relay);
     relay.wrap = [&](Viewer& viewer) {
       feeder_ = &viewer;
@@ -63,13 +84,35 @@ class EdgeHost {
       return std::make_unique<Feeder>(viewer, registration_,
                                       [this](Instant now, bool draining) { survey(now, draining); });
     };
-    return run_viewer(relay, feeder).and_then([&] {
-      see_viewers_out();
-      return outcome_;
-    });
+    return run_viewer(relay, feeder);
   }
 
- private:
+  // After an event's end or a drain. The old shards stay, since their viewers play further behind than the
+  // feeder did.
+  Result<> idle() {
+    auto socket = UdpSocket::bind(feeder_port_);
+    if (!socket) return fail("{}", socket.error());
+    const tracking::EdgeReport report{.first_shard = coordinator_->report().first_shard, .url = url()};
+    coordinator_.reset();
+    if (site_) site_->end_streams();
+    registration_.set_report(report);
+    IdleFeeder feeder{registration_};
+    Loop loop{*socket, feeder};
+    for (const Instant began = host_now(); !feeder.finished();) {
+      loop.turn(kNever);
+      tell_status({.report = report, .is_idle = true});
+      if (site_) tend_site({}, {});
+      // Earlier answers may be to the feeder's reports, which do not ask for the edition.
+      const auto edition = registration_.edition_since(std::max(began + 1s, host_now() - 1s));
+      if (!edition) continue;
+      if (site_) site_->set_edition(*edition);
+      if (!is_drained() && !has_ended(*edition) && (*edition != 0 || host_now() > began + kMaxDelay)) break;
+    }
+    return {};
+  }
+
+  [[nodiscard]] bool is_drained() const { return registration_.bulletin().is_drained(); }
+
   void survey(Instant now, bool draining) {
     survey_ = {.wall_clock = wall_clock(), .draining = draining, .url = url()};
     for (ShardThread& shard : shards_) survey_.shards.push_back(shard.status());
@@ -79,14 +122,20 @@ class EdgeHost {
       survey_.http_bytes = site_->load().bytes_sent;
       survey_.http_busy = site_->load().busy;
     }
-    const Coordinator::Plan plan = coordinator_->update(now, survey_);
+    Coordinator::Plan plan = coordinator_->update(now, survey_);
+    plan.conditions.drained = draining;
     for (ShardThread& shard : shards_) shard.update(plan.conditions);
     if (!site_) return;
     site_->set_stream_bandwidth(plan.stream_bandwidth);
-    site_->share_uplink(config_.uplink, coordinator_->report().sending);
-    site_->describe(options_.title, registration_.viewers());
+    tend_site(plan, coordinator_->report().sending);
+    if (std::exchange(site_is_drained_, draining) != draining) draining ? site_->drain() : site_->resume();
+  }
+
+  void tend_site(const Coordinator::Plan& plan, Rate sending) {
+    site_->share_uplink(config_.uplink, sending);
+    site_->describe(page_.read(registration_.bulletin()).value_or(PageDetails{options_.title}),
+                    registration_.viewers());
     site_->set_route({plan.open_shards, tracking::urls_of(registration_.neighbors()), plan.base});
-    if (stop_requested() && !std::exchange(drained_, true)) site_->drain();
   }
 
   [[nodiscard]] std::string url() const {
@@ -96,28 +145,23 @@ class EdgeHost {
     return fmt::format("{}://{}/", options_.web.certificate ? "https" : "http", site.to_string());
   }
 
-  void tell_status(const ViewerStats& stats) {
-    const EdgeStanding standing = registration_.standing();
-    if (standing == EdgeStanding::kRevoked || standing == EdgeStanding::kExpired) {
-      outcome_ = fail("{}", explain(standing));
-      request_stop();
-    }
-    if (!options_.on_status) return;
-    options_.on_status(
-        {.standing = standing,
-         .report = coordinator_->report(),
-         .shards = survey_.shards,
-         .http = site_ ? site_->stats() : StreamSite::Stats{},
-         .has_stream = host_now() - feeder_->store().last_verified() < 1s,
-         .ticket_flaw = stats.ticket_flaw,
-         .lacks_secrets = feeder_->trackers().wallet().pass() != nullptr && !stats.entry.issuer});
+  void take_stock(const ViewerStats& stats) {
+    tell_status({.report = coordinator_->report(),
+                 .shards = survey_.shards,
+                 .has_stream = host_now() - feeder_->store().last_verified() < 1s,
+                 .ticket_flaw = stats.ticket_flaw,
+                 .lacks_secrets = feeder_->trackers().wallet().pass() != nullptr && !stats.entry.issuer});
   }
 
-  // After the event, they play further behind than the feeder did.
-  void see_viewers_out() {
-    const Instant until = host_now() + kMaxDelay;
-    if (site_) site_->see_players_out();
-    while (host_now() < until && !stop_requested()) std::this_thread::sleep_for(100ms);
+  void tell_status(EdgeStatus status) {
+    status.standing = registration_.standing();
+    status.is_drained = is_drained();
+    if (site_) status.http = site_->stats();
+    if (status.standing == EdgeStanding::kRevoked || status.standing == EdgeStanding::kExpired) {
+      outcome_ = fail("{}", explain(status.standing));
+      request_stop();
+    }
+    if (options_.on_status) options_.on_status(status);
   }
 
   const EdgeOptions& options_;
@@ -130,7 +174,9 @@ class EdgeHost {
   const Viewer* feeder_ = nullptr;
   std::optional<Coordinator> coordinator_;
   Coordinator::Survey survey_;
-  bool drained_ = false;
+  Address feeder_port_;
+  PageDocuments page_;
+  bool site_is_drained_ = false;
   Result<> outcome_;
 };
 

@@ -16,13 +16,15 @@ struct EdgeStatus {
   bool has_stream = false;
   std::optional<ticket::Flaw> ticket_flaw;
   bool lacks_secrets = false;  // Its ticket is not a relay's.
+  bool is_idle = false;        // It has been drained, or waits for the next event.
+  bool is_drained = false;
 };
 
 struct EdgeOptions {
   Address listen;  // Of the first shard.
   http::PublicPort web;
   std::string web_url;  // By default it is made of the public address.
-  std::string title;    // Of the event, for the watch page.
+  std::string title;    // For the watch page, unless the origin tells it.
   past::UpstreamOptions past;
   // Optional. It is called once a second on the caller's thread, and must not block.
   std::function<void(const EdgeStatus&)> on_status;
@@ -31,8 +33,8 @@ struct EdgeOptions {
 // Why the trackers do not list an edge.
 [[nodiscard]] std::string_view explain(tracking::EdgeStanding standing);
 
-// Runs an edge until the event ends, its credential is refused, or a stop is requested. `feeder` names the
-// event.
+// Runs an edge for one event after another, until its credential is refused or a stop is requested. `feeder`
+// names the link.
 Result<> run_edge(const EdgeOptions& options, const EdgeConfig& config, ViewerConfig feeder);
 
 }  // namespace mixcast

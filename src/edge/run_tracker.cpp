@@ -24,11 +24,11 @@ Result<> run_tracker(const TrackerOptions& options, Tracker& tracker) {
     SecondTicker ticker;
     while (!tracker.finished()) {
       loop.turn(ticker.next());
+      if (options.is_done && options.is_done()) break;
       const Instant now = host_now();
       if (!ticker.take(now)) continue;
       tracker.set_wall_clock(host_now(), wall_clock());
       if (options.each_second) options.each_second(now, tracker);
-      if (options.is_done && options.is_done()) break;
     }
   });
 }

@@ -15,7 +15,7 @@ struct TrackerOptions {
   Address listen;
   // Optional. It is called on the loop's thread, and must not block.
   std::function<void(Instant, Tracker&)> each_second;
-  std::function<bool()> is_done;  // Optional, and asked after each_second.
+  std::function<bool()> is_done;  // Optional, and asked in every turn of the loop.
 };
 
 // Runs a tracker on this thread until a stop is requested.

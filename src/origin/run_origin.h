@@ -46,7 +46,7 @@ struct OriginOptions {
   std::function<bool()> input_is_paused;                   // The program that writes it.
   std::function<void()> end_input;                         // After End, once no backlog waits.
   std::function<void(const standby::Status&)> on_standby;  // Just before on_stats.
-  std::function<void(const Tracker&)> on_own_tracker;      // Just before on_stats.
+  std::function<void(Tracker&)> on_own_tracker;            // Just before on_stats.
   std::function<void(const InputWait&)> on_input_wait;     // Just before on_stats.
   std::function<void(Tracker)> keep_own_tracker;           // At the very end.
   std::function<void(const OriginStats&)> on_stats;        // Once a second.

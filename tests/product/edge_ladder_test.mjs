@@ -63,7 +63,9 @@ test("viewers and HTTP streams at an edge get any rung, and change it without a 
     assert.equal((await fetch(`${edge.url}net/${show.link.slice(-64)}/3/start`)).status, 200);
 
     await show.endEvent();
-    for (const program of [zapper.program, screen.program, edge]) assert.equal(await program.exited, 0);
+    for (const program of [zapper.program, screen.program]) assert.equal(await program.exited, 0);
+    await edge.says(/the event has ended/);
+    assert.equal(await edge.stop(), 0);
     for (const stream of streams) {
       await stream.closed;
       assert.ok(stream.ended, "the stream lacks its signed end");

@@ -48,9 +48,9 @@ test("viewers keep every promise while edges are added, stopped and killed", () 
     const end = Date.now();
     await show.endEvent();
     for (const { program } of viewers) assert.equal(await program.exited, 0);
-    assert.equal(await third.exited, 0);
     for (const viewer of viewers) assertPromisesTo(viewer, origin, DELAY_MS, end);
     await Promise.all([own.closed, after.closed]);
+    assert.equal(await third.stop(), 0);
     assertIsThePublishedStream(own.segments, origin);
     assertIsThePublishedStream([before, between, after].flatMap(({ segments }) => segments), origin);
   }));

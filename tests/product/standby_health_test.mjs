@@ -159,9 +159,17 @@ test("a server that only tells latecomers does not take its own last event for t
     show.atEventEnd = [];
     const pair = new Pair(show);
     pair.startEtcd();
+    // Their line to etcd fails after the end. Otherwise server 1 would follow its partner into the next event.
+    const direct = pair.etcdUrl;
+    const gate = show.newHost();
+    const forward = `(s) => stream.pipeline(s, net.connect(2379, "${pair.etcdHost}").setNoDelay(), s.setNoDelay(), () => {})`;
+    const line = show.run("node", ["-e", `net.createServer(${forward}).listen(2379, "${gate}")`]);
+    pair.etcdUrl = `http://${gate}:2379`;
     await pair.open();
     await fetch(`${(await pair.settled())[0].control}end`, { method: "POST" });
     for (const server of pair.servers) await server.says(/tells latecomers/);
+    await line.stop();
+    pair.etcdUrl = direct;
     const exports = (event) => show.run("sh", ["-c", `${MIXCAST} archive export --data data1 --event ${event} > out.ts`]).exited;
     assert.equal(await exports("last"), 0);
 

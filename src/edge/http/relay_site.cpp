@@ -20,6 +20,12 @@ struct RelaySite::Site {
   Site(const ChannelId& id, DoorSocket socket)
       : channel(id), hls(id, fresh_seed()), net(id), page(id, std::move(socket)) {
     page.doors().add(hls_door);
+    restart_hls();
+  }
+
+  // A playlist that has ended cannot go on.
+  void restart_hls() {
+    hls = HlsSite{channel, fresh_seed()};
     hls.set_seat_check([this](const ticket::Ticket& ticket, const Address& opener, Instant until) {
       return hls_door.hold(host_now(), ticket, opener, until) != tracking::Door::Standing::kRefused;
     });
@@ -32,6 +38,7 @@ struct RelaySite::Site {
   PageSite page;
   StreamSite& stream = page.stream();
   std::map<Address, Instant> hls_players;  // By IP address, since HLS tells no two apart.
+  bool has_seen_end = false;
   std::mutex stats_mutex;
   StreamSite::Stats stats;
   std::atomic<bool> has_past = false;
@@ -50,10 +57,15 @@ struct RelaySite::Site {
 
   void set_event(const std::optional<EventState>& event) {
     if (event && event->secrets) hls_door.set_secrets(*event->secrets);
+    if (event && std::exchange(has_seen_end, event->beacon.beacon.end.has_value()) && !has_seen_end)
+      restart_hls();
     if (event) hls.set_ladder(event->level.ladder);
     page.set_event(event);
-    page.description()["open"] = event && !event->beacon.beacon.end;
-    page.description()["ended"] = event && event->beacon.beacon.end;
+    set_edition(event ? edition_of(event->beacon.beacon) : 0);
+  }
+
+  void set_edition(Edition edition) {
+    page.description().update({{"open", edition != 0 && !has_ended(edition)}, {"ended", has_ended(edition)}});
   }
 
   void note_past(const past::Store& store) {
@@ -131,14 +143,30 @@ void RelaySite::set_route(const StreamSite::Route& route) {
   server_.post([site = site_, route] { site->page.set_route(route); });
 }
 
-void RelaySite::describe(const std::string& title, int viewers) {
-  server_.post([site = site_, title, viewers] {
-    site->page.description().update({{"title", title}, {"viewers", viewers}});
+void RelaySite::describe(const PageDetails& details, int viewers) {
+  server_.post([site = site_, details, viewers] {
+    site->page.describe(details);
+    site->page.description()["viewers"] = viewers;
   });
 }
 
 void RelaySite::drain() {
   server_.post([site = site_] { site->stream.drain(); });
+}
+
+void RelaySite::resume() {
+  server_.post([site = site_] { site->stream.resume(); });
+}
+
+void RelaySite::end_streams() {
+  server_.post([site = site_] { site->stream.end_streams(); });
+}
+
+void RelaySite::set_edition(Edition edition) {
+  server_.post([site = site_, edition] {
+    site->set_edition(edition);
+    if (!site->has_seen_end || (edition != 0 && !has_ended(edition))) site->restart_hls();
+  });
 }
 
 void RelaySite::count_viewers_at_trackers() { relay_->set_http_viewers(stats().viewers); }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "edge/http/page_details.h"
 #include "edge/http/stream_site.h"
 #include "edge/past/upstream.h"
 #include "platform/http/server.h"
@@ -22,8 +23,14 @@ class RelaySite {
   void share_uplink(Rate uplink, Rate used);
   void set_route(const StreamSite::Route& route);
   // For event.json. `viewers` are those of the whole event.
-  void describe(const std::string& title, int viewers);
+  void describe(const PageDetails& details, int viewers);
+  // HTTP streams are told to leave, and none is opened until resume().
   void drain();
+  void resume();
+  void end_streams();
+  // While no relay feeds it: what the trackers say of the event. HLS then answers 503, unless it has that
+  // event's end.
+  void set_edition(Edition edition);
   // Has the relay report them. Call it on the relay's thread.
   void count_viewers_at_trackers();
   // As of a moment ago. Its `viewers` include those of HLS.

@@ -47,6 +47,12 @@ class StreamSite {
   void tick(Instant now, EventTime wall_clock);
   // Tells all viewers to go elsewhere.
   void drain();
+  void resume() { draining_ = false; }
+  void end_streams() {
+    for (const auto& [id, client] : clients_) {
+      if (const auto stream = client.stream.lock()) stream->end();
+    }
+  }
 
   [[nodiscard]] http::Response respond(Instant now, EventTime wall_clock, const http::Request& request);
   [[nodiscard]] Stats stats(Instant now) const;

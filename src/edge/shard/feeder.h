@@ -19,6 +19,7 @@ class Feeder final : public Node {
     if (!registration_.handle_datagram(datagram)) relay_.handle_datagram(now, datagram);
   }
   void handle_wakeup(Instant now) override {
+    if (registration_.bulletin().is_drained()) handle_stop(now);
     if (now >= next_survey_) {
       next_survey_ = now + tracking::kEdgeReportPeriod;
       survey_(now, draining_);
@@ -53,6 +54,27 @@ class Feeder final : public Node {
   Instant next_survey_ = kLongAgo;
   Instant stop_at_ = kNever;
   bool draining_ = false;
+};
+
+// Takes a feeder's place while the edge is idle, so that the trackers still hear from it.
+class IdleFeeder final : public Node {
+ public:
+  explicit IdleFeeder(Registration& registration) : registration_(registration) {}
+
+  void handle_datagram(Instant, const Datagram& datagram) override {
+    registration_.handle_datagram(datagram);
+  }
+  void handle_wakeup(Instant) override {}
+  void handle_stop(Instant) override { stopped_ = true; }
+  [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer) override {
+    return registration_.poll_transmit(now, buffer);
+  }
+  [[nodiscard]] Instant next_wakeup() const override { return registration_.next_wakeup(); }
+  [[nodiscard]] bool finished() const override { return stopped_; }
+
+ private:
+  Registration& registration_;
+  bool stopped_ = false;
 };
 
 }  // namespace mixcast

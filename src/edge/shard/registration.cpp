@@ -30,6 +30,10 @@ bool Registration::handle_datagram(const Datagram& datagram) {
     if (list->issued > edge_list_.issued && is_authentic(crypto_, channel_, *list)) edge_list_ = *list;
     return true;
   }
+  if (const auto* piece = message ? std::get_if<DocumentPiece>(&*message) : nullptr) {
+    if (piece->token == session->token) bulletin_.take(*piece);
+    return true;
+  }
   const auto* answer = message ? std::get_if<EdgeAnswer>(&*message) : nullptr;
   if (answer == nullptr || answer->token != session->token) return false;
   session->cookie = answer->cookie;
@@ -38,6 +42,9 @@ bool Registration::handle_datagram(const Datagram& datagram) {
   if (answer->standing != EdgeStanding::kListed) return true;
   neighbors_ = answer->neighbors;
   viewers_ = answer->viewers;
+  session->listed = datagram.arrived;
+  session->edition = answer->edition.value_or(0);
+  if (answer->bulletin) bulletin_.hear(datagram.arrived, datagram.from, *answer->bulletin);
   return true;
 }
 
@@ -50,12 +57,21 @@ std::optional<Transmit> Registration::poll_transmit(Instant now, ByteSpan buffer
   report_.list_issued = edge_list_.issued;
   report_.cookie = session->cookie;
   report_.certificate = certificate_;
-  return Transmit{.to = session->tracker,
-                  .size = encode(channel_, sign_report(crypto_, key_, report_), buffer)};
+  SignedEdgeReport held = sign_report(crypto_, key_, report_);
+  held.wanted = bulletin_.wanted_from(session->tracker);
+  return Transmit{.to = session->tracker, .size = encode(channel_, held, buffer)};
 }
 
 Instant Registration::next_wakeup() const {
   return std::ranges::min_element(sessions_, {}, &Session::due)->due;
+}
+
+std::optional<Edition> Registration::edition_since(Instant time) const {
+  std::optional<Edition> newest;
+  for (const Session& session : sessions_) {
+    if (session.listed >= time) newest = std::max(newest.value_or(0), session.edition);
+  }
+  return newest;
 }
 
 std::vector<Address> Registration::neighboring_shards() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "edge/shard/bulletin_reader.h"
 #include "protocol/tracking/messages.h"
 
 namespace mixcast {
@@ -27,6 +28,10 @@ class Registration {
   // Of the whole event.
   [[nodiscard]] int viewers() const { return viewers_; }
   [[nodiscard]] std::vector<Address> neighboring_shards() const;
+  [[nodiscard]] const BulletinReader& bulletin() const { return bulletin_; }
+  // For an idle edge: the newest that a tracker has told of since then, or 0. None if no tracker has
+  // answered.
+  [[nodiscard]] std::optional<Edition> edition_since(Instant time) const;
 
  private:
   struct Session {
@@ -34,6 +39,8 @@ class Registration {
     std::uint32_t token = 0;
     tracking::Cookie cookie;
     Instant due = kLongAgo;
+    Instant listed = kLongAgo;
+    Edition edition = 0;
   };
 
   const Crypto& crypto_;
@@ -47,6 +54,7 @@ class Registration {
   std::optional<Address> seen_as_;
   std::vector<tracking::EdgeContact> neighbors_;
   tracking::EdgeList edge_list_;
+  BulletinReader bulletin_{crypto_};
   int viewers_ = 0;
 };
 

@@ -26,6 +26,7 @@ struct ShardConditions {
   double stream_viewers = 0;       // and of those who stay on the HTTP stream.
   std::vector<Address> elsewhere;  // Shards of other edges that have room.
   tracking::EdgeList edge_list;
+  bool drained = false;  // By the organizer. It counts as a stop.
 };
 
 struct ShardStats {

@@ -6,6 +6,7 @@
 #include "base/answer_budget.h"
 #include "base/crypto/crypto.h"
 #include "base/node.h"
+#include "edge/tracker/bulletin_board.h"
 #include "edge/tracker/door.h"
 #include "edge/tracker/edge_directory.h"
 #include "edge/tracker/ledger.h"
@@ -86,6 +87,7 @@ class Tracker final : public Node {
   void set_wall_clock(Instant now, EventTime time) { origin_.set_wall_clock(now, time); }
   // Newcomers are told that the event has ended, if it has. Otherwise they wait for the next.
   void tell_latecomers() { origin_.tell_latecomers(); }
+  void tell_edges(tracking::BulletinBoard::Posting posting) { board_.post(std::move(posting)); }
 
   // These are for a shard, which no origin announces to.
   void follow(Instant now, const EventState& event);
@@ -189,6 +191,7 @@ class Tracker final : public Node {
   tracking::Load load_;
   FairRate copies_;
   tracking::EdgeDirectory edges_;
+  tracking::BulletinBoard board_;
   tracking::EdgeList edge_list_;
   Instant asked_for_list_ = kLongAgo;
   TokenBucket moves_;  // Of members to edges.

@@ -48,6 +48,9 @@ void Tracker::handle_edge(Instant now, const Address& from, const SignedEdgeRepo
     answer.neighbors = edges_.neighbors_of(now, held.report.certificate.name);
     const AudienceSummary all = audience();
     answer.viewers = all.viewers + all.http_viewers;
+    answer.bulletin = board_.bulletin_for(held.report.certificate.name);
+    if (held.report.rooms.empty() && origin_.on_air(now)) answer.edition = edition();
+    for (const DocumentPiece& piece : board_.pieces_for(now, held)) send(now, from, piece);
   }
   send(now, from, answer);
   if (answer.standing == EdgeStanding::kListed && held.report.list_issued < edge_list_.issued &&

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "edge/page_documents.h"
 #include "edge/run_tracker.h"
 #include "origin/archive/high_water.h"
 #include "origin/archive/notes.h"
@@ -61,7 +62,7 @@ class Director {
       stocktaker_.note(status);
       room_.update(status);
     };
-    origin.on_own_tracker = [&](const Tracker& tracker) { tracker_ = &tracker; };
+    origin.on_own_tracker = [&](Tracker& tracker) { tracker_ = &tracker; };
     origin.keep_own_tracker = [&](Tracker tracker) { kept_tracker_.emplace(std::move(tracker)); };
     origin.on_input_wait = [&](const InputWait& wait) { stocktaker_.note(wait); };
     origin.on_stats = [&](const OriginStats& stats) {
@@ -114,12 +115,12 @@ class Director {
     const Path& data = options_.origin.data;
     const SegmentId stored = read_high_water(data).value_or(HighWater{}).number;
     bool watches = !options_.origin.standby.partners.empty();
-    const auto each_second = [&](Instant now, const Tracker& tracker) {
+    const auto each_second = [&](Instant now, Tracker& tracker) {
       if (watches && tracker.published(now) > stored)
         watches = !write_note(data, NoteKind::kReached, tracker.published(now));
       const Edition known = tracker.edition();
       page_.update({.ended = true, .next_is_on = run_of(known) > stored && !has_ended(known)});
-      page_.describe(controls_.store->now()->page);
+      pass_on_settings(tracker, false);
       room_.update(Distribution{.edges = tracker.edges().reports()});
       page_.share_uplink(options_.config.uplink, {}, options_.uplink_assumed);
       report();
@@ -130,6 +131,16 @@ class Director {
                 *kept_tracker_)
         .or_else(warn);
     for (; !stop_requested() && !station_.is_behind(); std::this_thread::sleep_for(100ms)) report();
+  }
+
+  // Of two servers with the same settings, the one that acts knows better whether the event has begun.
+  void pass_on_settings(Tracker& tracker, bool acts) {
+    const auto now = controls_.store->now();
+    page_.describe(now->page);
+    PageDetails shown = now->page;
+    if (page_.has_begun()) shown.starts_at.clear();
+    tracker.tell_edges(
+        {2 * now->settings.revision + int{acts}, now->settings.drained_edges, page_documents_.write(shown)});
   }
 
   void note_end() {
@@ -183,7 +194,7 @@ class Director {
                   .closing = ended_,
                   .edges = urls_of(tracker_->edges().neighbors_of(now, ""))});
     page_.share_uplink(options_.config.uplink, Rate::kbps(stock.sample.origin_kbps), options_.uplink_assumed);
-    page_.describe(controls_.store->now()->page);
+    pass_on_settings(*tracker_, !stock.conditions.stands_by());
     room_.update(verdict, stock.sample);
     tell_scripts(stock, verdict);
     const auto event = tracker_->event_state(now);
@@ -240,7 +251,8 @@ class Director {
   Instant end_due_ = kNever;
   bool ended_ = false;
   bool told_of_streams_ = false;
-  const Tracker* tracker_ = nullptr;
+  PageDocuments page_documents_;
+  Tracker* tracker_ = nullptr;
   std::optional<Tracker> kept_tracker_;  // Once the origin has finished.
   Result<> outcome_;
 };

@@ -40,7 +40,7 @@ constexpr Header kPublicHeaders[] = {
     {"Cache-Control", "public, max-age=60"},
     {"Content-Security-Policy",
      "default-src 'self'; script-src 'self' 'unsafe-inline' 'wasm-unsafe-eval'; connect-src *; "
-     "style-src 'self' 'unsafe-inline'; worker-src 'self' blob:; img-src 'self' data:; media-src * blob:"},
+     "style-src 'self' 'unsafe-inline'; worker-src 'self' blob:; img-src * data:; media-src * blob:"},
     {"Referrer-Policy", "same-origin"},
     {"X-Content-Type-Options", "nosniff"},
 };

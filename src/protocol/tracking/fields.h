@@ -109,7 +109,7 @@ class Decoder {
   void last_flags(auto&... flag) {
     if (in_.remaining() == 0) return;
     flags(flag...);
-    require((flag || ...));
+    require((static_cast<bool>(flag) || ...));
   }
   void count(auto& list, std::size_t limit) {
     const std::size_t size = in_.u8();

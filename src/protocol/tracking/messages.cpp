@@ -1,6 +1,6 @@
 #include "protocol/tracking/messages.h"
 
-#include "protocol/tracking/fields.h"
+#include "protocol/tracking/part_layouts.h"
 
 namespace mixcast::tracking {
 namespace {
@@ -9,65 +9,6 @@ constexpr std::uint8_t kFirstType = 0x80;  // The others follow in the order of 
 constexpr std::string_view kClaimContext = "mixcast announce";
 constexpr std::string_view kReportContext = "mixcast edge report";
 constexpr std::string_view kListContext = "mixcast edge list";
-
-template <typename Io>
-void layout(Io& io, Field<Io, Cookie>& cookie) {
-  io.u32(cookie.issued_ms);
-  io.u64(cookie.mac);
-}
-
-template <typename Io>
-void layout(Io& io, Field<Io, Contact>& contact) {
-  io.address(contact.address);
-  io.u64(contact.id);
-}
-
-template <typename Io>
-void layout(Io& io, Field<Io, SignedBeacon>& held) {
-  io.beacon(held.beacon);
-  io.bytes(held.signature);
-}
-
-template <typename Io>
-void layout(Io& io, Field<Io, Receipt>& receipt) {
-  io.u48(receipt.number);
-  io.time(receipt.born);
-  io.bytes(receipt.content);
-  io.bytes(receipt.signature);
-}
-
-template <typename Io>
-void layout(Io& io, Field<Io, ticket::Envelope>& envelope) {
-  io.bytes(envelope.sender);
-  io.sized(envelope.box, ticket::kMaxShownBytes + sizeof(Tag));
-}
-
-template <typename Io>
-void layout(Io& io, Field<Io, Level>& level) {
-  io.count(level.ladder, kMaxRungs);
-  if constexpr (!Io::kWrites) level.rungs.resize(level.ladder.size());
-  for (auto& rung : level.ladder) io.rung(rung);
-  for (auto& terms : level.rungs) {
-    io.kbps(terms.rate);
-    io.kbps(terms.price);
-    io.share(terms.carriers);
-    io.share(terms.admitted);
-    io.flags(terms.live);
-  }
-}
-
-template <typename Io>
-void layout(Io& io, Field<Io, LadderCensus>& census) {
-  io.count(census.rungs, kMaxRungs);
-  for (auto& rung : census.rungs) {
-    for (auto* count :
-         {&rung.viewers, &rung.carriers, &rung.lacking, &rung.climbing, &rung.limited, &rung.measured})
-      io.u32(*count);
-    io.kbps(rung.upload);
-    io.kbps(rung.carried);
-  }
-  for (auto& uplink : census.uplinks) io.kbps(uplink);
-}
 
 // Last in a message, and only in a ladder.
 template <typename Io>
@@ -341,6 +282,8 @@ template <typename Io>
 void layout(Io& io, Field<Io, SignedEdgeReport>& held) {
   layout(io, held.report);
   io.bytes(held.signature);
+  io.last_flags(held.wanted);
+  if (held.wanted) layout(io, *held.wanted);
 }
 
 template <typename Io>
@@ -356,6 +299,20 @@ void layout(Io& io, Field<Io, EdgeAnswer>& answer) {
     io.u8(edge.shards);
     io.sized(edge.url, kMaxEdgeUrlBytes);
   }
+  io.last_flags(answer.edition, answer.bulletin);
+  if (answer.edition) io.u48(*answer.edition);
+  if (!answer.bulletin) return;
+  io.u48(answer.bulletin->rank);
+  io.flags(answer.bulletin->drained);
+  io.count(answer.bulletin->documents, kMaxDocuments);
+  for (auto& end : answer.bulletin->documents) layout(io, end);
+}
+
+template <typename Io>
+void layout(Io& io, Field<Io, DocumentPiece>& piece) {
+  io.u32(piece.token);
+  layout(io, piece.place);
+  io.sized(piece.bytes, kDocumentPieceBytes);
 }
 
 template <typename Io>

@@ -30,6 +30,9 @@ inline constexpr std::size_t kMaxRevokedEdges = 32;
 inline constexpr std::size_t kMaxOtherShards = 7;
 inline constexpr std::size_t kMaxEdgeHosts = 160;
 inline constexpr std::size_t kMaxSeatClaims = 64;
+inline constexpr std::size_t kMaxDocuments = 2;
+inline constexpr std::size_t kMaxDocumentBytes = 1 << 20;
+inline constexpr std::size_t kDocumentPieceBytes = 1150;
 inline constexpr Duration kEdgeReportPeriod = 250ms;
 
 // In place of the origin's address: "where you have reached this tracker".
@@ -197,6 +200,14 @@ struct Referral {
   std::vector<Address> others;  // At other edges with room. The viewer may take whichever is nearest.
 };
 
+// A place in a *document*: something too large for a datagram, such as a poster, that edges fetch in pieces.
+struct DocumentPlace {
+  std::uint64_t tag = 0;  // See tag_of_document().
+  std::uint32_t offset = 0;
+
+  bool operator==(const DocumentPlace&) const = default;
+};
+
 // An edge's sums.
 struct EdgeReport {
   std::uint32_t token = 0;
@@ -204,7 +215,7 @@ struct EdgeReport {
   Cookie cookie;
   EdgeCertificate certificate;
   Address first_shard;               // The others have the ports after it.
-  std::vector<std::uint16_t> rooms;  // For how many joiners, at each shard.
+  std::vector<std::uint16_t> rooms;  // For how many joiners, at each shard. An idle edge has no shards.
   std::string url;                   // Of its HTTP stream, if it has one.
   PeerId feeder{};                   // Its relay, which takes the stream from the origin.
   SegmentId newest = 0;
@@ -218,6 +229,7 @@ struct EdgeReport {
 struct SignedEdgeReport {
   EdgeReport report;
   Signature signature{};  // By its certificate's key.
+  std::optional<DocumentPlace> wanted;
 };
 
 enum class EdgeStanding : std::uint8_t { kUnproven, kListed, kForged, kExpired, kRevoked, kNameInUse };
@@ -228,6 +240,13 @@ struct EdgeContact {
   std::string url;
 };
 
+// What the organizer tells an edge. Only the tracker of a `broadcast` knows it.
+struct Bulletin {
+  std::int64_t rank = 0;  // Of partners' bulletins, the highest counts.
+  bool drained = false;
+  std::vector<DocumentPlace> documents;  // Their ends.
+};
+
 // Tracker to edge. Unless the edge is listed, it is shorter than any report.
 struct EdgeAnswer {
   std::uint32_t token = 0;
@@ -236,6 +255,15 @@ struct EdgeAnswer {
   Address seen_as;
   std::vector<EdgeContact> neighbors;  // Other edges that have room.
   int viewers = 0;                     // Of the whole event.
+  std::optional<Bulletin> bulletin;
+  std::optional<Edition> edition;  // For an idle edge, unless newcomers would wait for the next event.
+};
+
+// Tracker to a listed edge, several for each report that wants them.
+struct DocumentPiece {
+  std::uint32_t token = 0;
+  DocumentPlace place;
+  std::string bytes;
 };
 
 // Tracker to origin: the hosts of the edges that it lists.
@@ -275,9 +303,9 @@ struct SeatAnswer {
   std::uint64_t refused = 0;  // A bit for each claim.
 };
 
-using Message =
-    std::variant<Request, Reply, Introduce, Knock, Announce, Status, Statement, Verdicts, VersionNotice, Copy,
-                 Errand, Referral, SignedEdgeReport, EdgeAnswer, EdgeList, SeatClaims, SeatAnswer, EdgeHosts>;
+using Message = std::variant<Request, Reply, Introduce, Knock, Announce, Status, Statement, Verdicts,
+                             VersionNotice, Copy, Errand, Referral, SignedEdgeReport, EdgeAnswer, EdgeList,
+                             SeatClaims, SeatAnswer, EdgeHosts, DocumentPiece>;
 
 // Of what comes from a host that has a tracker, these are for our tracker: an Announce, a Copy, an Errand or
 // an EdgeList.
@@ -302,5 +330,10 @@ constexpr bool is_for_tracker(ByteView datagram) {
 [[nodiscard]] std::uint64_t tag_of_host(const Crypto& crypto, const Address& shard);
 [[nodiscard]] bool lists(const Crypto& crypto, const EdgeList& list, const Address& shard);
 [[nodiscard]] Tag mac_of(const Crypto& crypto, const ticket::Secrets& secrets, SeatClaims claims);
+
+inline std::uint64_t tag_of_document(const Crypto& crypto, std::string_view bytes) {
+  const Digest digest = crypto.hash(bytes_of(bytes), {});
+  return Reader{digest}.u64();
+}
 
 }  // namespace mixcast::tracking

@@ -1,0 +1,30 @@
+#include "edge/page_documents.h"
+
+namespace mixcast {
+namespace {
+
+tracking::Document document_of(const std::string& bytes) {
+  return {tracking::tag_of_document(real_crypto(), bytes), std::make_shared<std::string>(bytes)};
+}
+
+}  // namespace
+
+std::vector<tracking::Document> PageDocuments::write(const PageDetails& details) {
+  const tracking::Document text = document_of(details.starts_at + '\n' + details.title);
+  if (!details.poster) return {text};
+  if (std::exchange(poster_, details.poster) != details.poster)
+    poster_document_ = document_of(poster_->bytes);
+  return {text, poster_document_};
+}
+
+std::optional<PageDetails> PageDocuments::read(const BulletinReader& bulletin) {
+  const auto& text = bulletin.document(0);
+  const auto& picture = bulletin.document(1);
+  if (!text) return std::nullopt;
+  if (std::exchange(poster_document_.bytes, picture) != picture)
+    poster_ = picture ? make_poster(*picture).value_or(nullptr) : nullptr;
+  const std::size_t line_end = text->find('\n');
+  return PageDetails{text->substr(line_end + 1), text->substr(0, line_end), poster_};
+}
+
+}  // namespace mixcast
