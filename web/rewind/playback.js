@@ -13,6 +13,7 @@ const TICK_MS = 10;
 const AHEAD_MS = 8000; // It covers a server's death, and an origin's.
 const BEHIND_MS = 2500; // What the player may hold at a pause.
 const LONGEST_STILL_MS = 3000; // A longer break in the event is skipped.
+const HEAD_START_MS = 300; // After a seek the player gets so much at once, since it needs a few pictures to show the first.
 const STALL = { afterMs: 400, refillMs: 1000 }; // One longer stall is better than many short ones.
 
 export class Playback {
@@ -32,6 +33,7 @@ export class Playback {
   #paused = false;
   #advancedAt = Infinity; // The clock starts when the player first asks.
   #stalledMs = 0;
+  #headStartMs;
   #timer = setInterval(() => this.#advance(), TICK_MS);
 
   /**
@@ -43,6 +45,7 @@ export class Playback {
   constructor(archive, gauge, start, wish) {
     this.#start = start;
     this.positionMs = start.ms;
+    this.#headStartMs = start.wasShown ? 0 : HEAD_START_MS;
     const hasRoom = () => this.#start !== null || this.#aheadMs < AHEAD_MS;
     this.#loader = new Loader(archive, gauge, start, { wish, hasRoom, onSegment: (segment) => this.#add(segment) });
   }
@@ -112,6 +115,11 @@ export class Playback {
     if (this.#stalledMs === 0) this.positionMs += Math.min(elapsedMs, this.#aheadMs);
     const nextMs = this.#segments.find(({ bornMs }) => bornMs > this.positionMs)?.bornMs ?? 0;
     if (nextMs - this.positionMs > LONGEST_STILL_MS) this.positionMs = nextMs;
+    if (this.#fedMs !== null) {
+      const gainedMs = Math.min(this.#headStartMs, this.#aheadMs);
+      this.positionMs += gainedMs;
+      this.#headStartMs -= gainedMs;
+    }
     this.#feed(now);
     const spent = this.#segments.splice(0, this.#keyframeBefore(this.positionMs - BEHIND_MS));
     if (this.#player) this.#player.next -= spent.length;
