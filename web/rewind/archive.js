@@ -21,8 +21,7 @@ const isOfAnotherEvent = ({ first, last, ended }, { id, isPlaying }) => (ended &
 
 export class Archive {
   head = NO_HEAD;
-  /** Whether the last answer refused the ticket, or asked for one. */
-  isRefused = false;
+  #refusals = 0; // In a row.
   #servers;
   #link;
   #live;
@@ -44,9 +43,14 @@ export class Archive {
     this.#live = live;
   }
 
+  /** Whether the servers refuse the ticket, or ask for one. One server's word is not enough. */
+  get isRefused() {
+    return this.#refusals >= 3;
+  }
+
   /** Whether there is something to play, and of the event that the page shows. */
   get isOpen() {
-    return this.head.event !== "" && !isOfAnotherEvent(this.head, this.#live());
+    return this.head.event !== "" && !this.isRefused && !isOfAnotherEvent(this.head, this.#live());
   }
 
   /** What can be played, on the event's clock. */
@@ -67,10 +71,10 @@ export class Archive {
         this.#adopt(await readHead(take, await this.#getVerifier()));
         this.#folder = url.match(/\/past\/([0-9a-f]{32}\/)head$/)?.[1] ?? "";
       });
-      [this.#failures, this.isRefused] = [0, false];
+      this.#failures = this.#refusals = 0;
     } catch (error) {
       ++this.#failures;
-      if (error instanceof Refusal) this.isRefused = error.status === 403;
+      if (error instanceof Refusal) this.#refusals = error.status === 403 ? this.#refusals + 1 : 0;
     }
     this.#askedAt = uptime();
   }

@@ -86,7 +86,7 @@ export class Rewind {
     if (live.state !== this.#liveState) [this.#liveState, this.#liveStateAt] = [live.state, uptime()];
     const { head, isRefused } = this.#archive;
     if (isRefused && live.state === "ended") return { state: "refused", reason: NO_ENTRY };
-    if (!this.#playback || live.state === "refused") return live;
+    if (!this.#playback) return live;
     return { state: "live", past: this.#mode, ...(head.rungs.length > 1 && { rungs: head.rungs, rung: this.#playback.rung }) };
   }
 
@@ -115,7 +115,7 @@ export class Rewind {
       this.#play({ ms, wasShown: ({ bornMs }) => bornMs <= ms, backMs: paused ? 0 : this.#heldMs });
     }
     this.#playback?.setPaused(paused, this.#heldMs);
-    if (this.#playback?.isOver && !player.showing) this.#play(null);
+    if (this.#archive.isRefused || (this.#playback?.isOver && !player.showing)) this.#play(null);
     this.#show();
   }
 
@@ -141,8 +141,8 @@ export class Rewind {
   /** @param {number} ms */
   #seek(ms) {
     const { head, range } = this.#archive;
-    const isBeyond = ms > range.toMs - (head.ended ? 0 : NEAR_LIVE_MS);
-    this.#play(isBeyond ? null : { ms: Math.max(ms, range.fromMs) });
+    const lastMs = head.ended || this.#liveState !== "live" ? head.to_ms : range.toMs - NEAR_LIVE_MS;
+    this.#play(ms > lastMs ? null : { ms: Math.max(ms, range.fromMs) });
     this.#screen.player.controls.set({ paused: false });
     this.#screen.refresh();
     this.#show();

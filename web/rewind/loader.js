@@ -44,7 +44,7 @@ export class Loader {
     this.#gauge = gauge;
     this.#start = start;
     this.#owner = owner;
-    this.#run(slotAt(start.ms));
+    this.#run(slotAt(Math.max(start.ms, archive.head.from_ms)));
   }
 
   close() {

@@ -8,6 +8,9 @@ namespace {
 // How often the head is fetched while requests come, and while none do.
 constexpr Duration kBusyPeriod = 500ms;
 constexpr Duration kIdlePeriod = 2s;
+constexpr Duration kPeriodWhileOff = 20s;
+constexpr Duration kWarnAfter = 5s;
+constexpr Duration kWarningPeriod = 5min;
 // A request for the head waits for a newer one than this.
 constexpr Duration kOldestHead = 1s;
 
@@ -27,7 +30,8 @@ Site::Site(const ChannelId& channel, std::shared_ptr<Source> source)
     : root_(fmt::format("/{}/past/", to_hex(channel))), access_(channel), store_(std::move(source)) {}
 
 void Site::set_bandwidth(Rate bandwidth) {
-  bytes_.set_rate(static_cast<double>(std::max<std::int64_t>(bandwidth.bytes_in(1s), 1)));
+  bytes_per_second_ = static_cast<double>(std::max<std::int64_t>(bandwidth.bytes_in(1s), 1));
+  bytes_.set_rate(bytes_per_second_);
 }
 
 void Site::set_edges(const std::vector<Address>& edges) {
@@ -36,7 +40,11 @@ void Site::set_edges(const std::vector<Address>& edges) {
 }
 
 void Site::tick(Instant now, EventTime wall_clock) {
-  if (access_.is_known()) store_.refresh_head(now, root_ + access_.folder(wall_clock), kIdlePeriod);
+  if (!access_.is_known()) return;
+  joined_ = std::min(joined_, now);
+  const Duration period =
+      store_.head() ? kIdlePeriod : std::clamp(now - joined_, kBusyPeriod, kPeriodWhileOff * 2) / 2;
+  store_.refresh_head(now, root_ + access_.folder(wall_clock), period);
 }
 
 // No cache may keep a refusal, since each can soon be wrong.
@@ -60,8 +68,26 @@ http::Response Site::route(Instant now, EventTime wall_clock, const http::Reques
   return name ? serve_slice(now, folder, *name, {request.from.ip}) : http::not_found();
 }
 
+// After a try that has failed, the client had better ask another server at once.
+http::Response Site::no_origin() const {
+  http::Response response = later("no origin answers; see --rewind-origin");
+  if (store_.head_checked() > store_.head_heard()) response.hold = {};
+  return response;
+}
+
+http::Response Site::full(Instant now) {
+  if (now - std::exchange(full_at_, now) > kBusyPeriod) full_since_ = now;
+  if (now - full_since_ > kWarnAfter && now - warned_ > kWarningPeriod) {
+    warned_ = now;
+    warn(
+        "fans who have rewound must wait, since live viewers leave too little of --upload-kbps. Raise that, "
+        "or add an edge or a CDN");
+  }
+  return later("this server is full");
+}
+
 http::Response Site::serve_head(Instant now) const {
-  if (store_.head_heard() == kLongAgo) return later("no origin has answered");
+  if (store_.head_heard() == kLongAgo) return no_origin();
   http::Response response =
       store_.head() ? found(store_.head_file(), "public, max-age=1") : http::not_found();
   if (now - store_.head_checked() > kOldestHead)
@@ -73,14 +99,17 @@ http::Response Site::serve_slice(Instant now, const std::string& folder, const S
                                  const Address& client) {
   const std::optional<Head>& head = store_.head();
   if (!head || !head->covers(name))
-    return now - store_.head_heard() > kOldestHead ? later("no origin has answered") : http::not_found();
+    return now - store_.head_heard() > kOldestHead ? no_origin() : http::not_found();
   if (!head->is_complete(name.slot)) return later("that has not been recorded yet", 404);
-  if (!edges_.contains(client) && !bytes_.allows(now, client)) return later("this server is full");
+  if (!edges_.contains(client) && !bytes_.allows(now, client)) return full(now);
   const Store::Entry entry = store_.slice(now, folder, name);
   if (entry.kind == Answer::Kind::kLater) return later("it is on its way");
   if (entry.kind == Answer::Kind::kAbsent) return http::not_found();
 
-  bytes_.charge(now, client, static_cast<double>(entry.file->size()));
+  // The debt is at most 2 s, or one that was run up in a shortage would outlast it.
+  bytes_.charge(
+      now, client,
+      std::min(static_cast<double>(entry.file->size()), (bytes_.level(now) + 2) * bytes_per_second_));
   const Duration lifetime = access_.is_open() ? 24h : Access::kFolderPeriod;
   http::Response response =
       found(entry.file, entry.expires == kNever ? fmt::format("public, max-age={}, immutable", lifetime / 1s)

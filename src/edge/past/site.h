@@ -31,6 +31,8 @@ class Site {
 
  private:
   [[nodiscard]] http::Response route(Instant now, EventTime wall_clock, const http::Request& request);
+  [[nodiscard]] http::Response no_origin() const;
+  [[nodiscard]] http::Response full(Instant now);
   [[nodiscard]] http::Response serve_head(Instant now) const;
   [[nodiscard]] http::Response serve_slice(Instant now, const std::string& folder, const SliceName& name,
                                            const Address& client);
@@ -39,7 +41,12 @@ class Site {
   Access access_;
   Store store_;
   std::set<Address> edges_;  // Without their ports.
-  FairRate bytes_{1};
+  double bytes_per_second_ = static_cast<double>(kLeastBandwidth.bytes_in(1s));
+  FairRate bytes_{bytes_per_second_};
+  Instant joined_ = kNever;
+  Instant full_since_ = kLongAgo;
+  Instant full_at_ = kLongAgo;
+  Instant warned_ = kLongAgo;
 };
 
 }  // namespace mixcast::past
