@@ -4,6 +4,7 @@
 
 #include <csignal>
 #include <fstream>
+#include <numeric>
 #include <thread>
 
 #include "lab/report/report.h"
@@ -74,7 +75,13 @@ TEST_F(ProcessMode, PagesPlayALadderExactlyThroughAnEdgesDeath) {
 
   EXPECT_EQ(report["promises_held"], true);
   EXPECT_GT(report["stream_share"], 0.1);
-  EXPECT_LT(report["stream_share"], 0.9);
+  // A page may keep its HTTP stream beside the mesh, so only the coded packets show what data channels
+  // carried.
+  const auto sum = [&](const char* series) {
+    const std::vector<double> values = report["series"][series];
+    return std::accumulate(values.begin(), values.end(), 0.0);
+  };
+  EXPECT_GT(sum("useful_kbps"), 0.2 * sum("played_kbps"));
   EXPECT_GT(report["neighbors_max"], 0);
 }
 
