@@ -2,8 +2,8 @@
 
 SCTE-35 is sent seconds before its moment, and several times. A site wants it once, with its picture.
 
-**In the page,** a cue waits until the picture with its timestamp is drawn. The player is steered ten times a second, which would be up to three pictures late,
-so in the last 250 ms a cue is checked at each refresh.
+**In the page,** a cue waits until the picture with its timestamp is drawn. The player is steered ten times a second, which would be up to three pictures late.
+A check at each refresh was still up to two pictures late (160 cues, on a busy machine). So the WebCodecs player checks as it draws, and only Media Source goes by refreshes.
 
 **In HLS,** a date range needs a date.
 

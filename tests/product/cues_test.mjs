@@ -121,8 +121,7 @@ function assertInStep(cues) {
     return cue.shown.filter((number) => number >= 30 * second + picture).length - 1;
   });
   // Only pictures that were drawn count, since a busy machine leaves some out.
-  console.log(`Cues came so many pictures late: ${late}`);
-  assert.ok(Math.min(...late) >= 0 && late.filter((pictures) => pictures <= 1).length >= 8);
+  assert.deepEqual(late, Array(16).fill(0), "how many pictures late each cue came");
 }
 
 function assertDated(ranges) {

@@ -33,6 +33,7 @@ class Run {
     this.clock = new PlayoutClock(reserveMs);
     this.frames.reserveMs = reserveMs;
     this.picture = new PictureTrack(this.clock, canvas, fail);
+    this.picture.onShown = audience?.onShown;
     this.#tracks = { picture: this.picture, sound: new SoundTrack(this.clock, speaker, fail) };
     this.#read(open).finally(() => this.#stopReading());
   }

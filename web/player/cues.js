@@ -39,7 +39,7 @@ export class Cues {
     this.#waiting = [...others.slice(-MOST_WAITING), { key, pts: pts ?? nextPts, detail }];
   }
 
-  /** Call several times a second. */
+  /** Call several times a second, and after each picture if the player tells of them. */
   advance() {
     const shown = this.#shownPts();
     const due = this.#waiting.filter(({ pts }) => ahead(pts, shown) <= ROUNDING_MS).sort((a, b) => ahead(a.pts, b.pts));

@@ -24,7 +24,7 @@ export class LivePlayer {
   #wakeLock = new ScreenWakeLock();
   #captions = new Captions();
   #needs = new ScreenNeeds();
-  #audience = { language: "", onPicture: (picture) => this.#captions.add((this.#newestPicture = picture)), onCue: (cue, nextPts) => this.cues.add(cue, nextPts) };
+  #audience = { language: "", onPicture: (picture) => this.#captions.add((this.#newestPicture = picture)), onCue: (cue, nextPts) => this.cues.add(cue, nextPts), onShown: () => this.cues.advance() };
   #screen;
   #open;
   #openPast = null;

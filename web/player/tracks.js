@@ -31,6 +31,7 @@ export class PictureTrack {
   #spentPts = -Infinity; // The latest of a repeated picture. Pictures come out of order.
   shownAt = -Infinity;
   shownPts = NaN;
+  onShown; // Is called after each picture.
   heldMs = 0; // From a picture's arrival to the screen.
 
   constructor(clock, canvas, error) {
@@ -101,6 +102,7 @@ export class PictureTrack {
     this.#canvas.getContext("2d", { alpha: false }).drawImage(frame, 0, 0, width, height);
     this.heldMs = smooth(this.heldMs, now + CANVAS_TO_SCREEN_MS - arrived);
     [this.shownAt, this.shownPts] = [now, pts];
+    this.onShown?.();
   }
 }
 
