@@ -53,8 +53,8 @@ mixcast_layer(mixcast_viewer src/viewer WITHOUT wasm DEPENDS mixcast_host)
 mixcast_layer(mixcast_edge src/edge DEPENDS mixcast_viewer)
 mixcast_layer(mixcast_origin src/origin WITHOUT ingest DEPENDS mixcast_edge)
 mixcast_layer(mixcast_cli src/cli DEPENDS mixcast_origin)
-# A program of its own, so that only it loads libsrt.
-mixcast_layer(mixcast_ingest src/origin/ingest DEPENDS mixcast_platform mixcast_media srt ssl crypto)
+# A program of its own, so that only it loads libsrt and libsrtp.
+mixcast_layer(mixcast_ingest src/origin/ingest DEPENDS mixcast_platform mixcast_http mixcast_protocol srt srtp2 ssl crypto)
 set_property(SOURCE src/host/metrics/vitals.cpp PROPERTY COMPILE_DEFINITIONS MIXCAST_VERSION="${PROJECT_VERSION}")
 
 add_executable(mixcast-ingest src/origin/ingest/main.cpp)

@@ -48,11 +48,11 @@ Result<> check_sources(BroadcastOptions& options) {
     return fail("--input: only one may have mode=caller");
   bool has_rtmp = false;
   for (Source& source : options.sources) {
-    has_rtmp = has_rtmp || source.kind.starts_with("rtmp");
-    if (source.kind != "rtmps") continue;
+    has_rtmp = has_rtmp || source.kind.starts_with("rtmp") || source.kind.starts_with("whip");
+    if (source.kind != "rtmps" && source.kind != "whips") continue;
     const auto& certificate = options.page.web.certificate;
     if (!certificate || is_pipe(certificate->chain) || is_pipe(certificate->key))
-      return fail("--input: rtmps:// requires --web-cert and --web-key, as files");
+      return fail("--input: {}:// requires --web-cert and --web-key, as files", source.kind);
     source.settings = {"MIXCAST_TLS_CHAIN=" + certificate->chain, "MIXCAST_TLS_KEY=" + certificate->key};
   }
   for (const std::string& code : options.plan.languages) {
@@ -183,7 +183,8 @@ void add_broadcast_command(CLI::App& app) {
       *app.add_subcommand("broadcast", "Run an event: take video from OBS, and print the link to share");
   command
       .add_option("--input", flags->inputs,
-                  "Where video comes from: rtmp://, rtmps://, srt:// or udp://IP:PORT to listen on (repeat "
+                  "Where video comes from: rtmp://, rtmps://, whip://, whips://, srt:// or udp://IP:PORT to "
+                  "listen on (repeat "
                   "it for each), "
                   "srt://HOST:PORT?mode=caller to call, "
                   "a file, 'test' for a test pattern, or '-' for MPEG-TS on stdin")

@@ -52,7 +52,7 @@ const std::map<std::string, Folders> kParts = {
      {"host", "platform/net", "platform/os", "protocol/mesh", "protocol/tracking", "viewer"}},
     {"viewer/player", {"media", "platform/http", "platform/os", "protocol/mesh"}},
     {"edge/shard", {"edge/tracker", "protocol/mesh", "protocol/tracking"}},
-    {"origin/ingest", {"media", "platform/net", "platform/os"}},
+    {"origin/ingest", {"media", "platform/http", "platform/net", "platform/os", "protocol/webrtc"}},
     {"origin/join", {"media"}},
     {"origin/archive", {"media", "origin/join", "platform/os"}},
     {"origin/export", {"media", "origin/archive", "origin/join", "platform/os"}},

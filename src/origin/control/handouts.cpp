@@ -17,10 +17,10 @@ bool is_behind_nat(const Identity& identity) {
 
 void add_source(std::vector<Handout>& handouts, const Source& source, const Identity& identity,
                 const std::string& key, const Address& listen) {
+  const bool is_whip = source.kind.starts_with("whip");
+  const std::string scheme = is_whip ? "http" + source.kind.substr(4) : source.kind;
   const auto add = [&](const char* label, const std::string& tail, const std::string& secret) {
-    const auto url = [&](const std::string& host) {
-      return fmt::format("{}://{}{}", source.kind, host, tail);
-    };
+    const auto url = [&](const std::string& host) { return fmt::format("{}://{}{}", scheme, host, tail); };
     const std::string outer = fmt::format("{}:{}", identity.host, source.address.port);
     if (!source.address.is_wildcard())
       return handouts.push_back({label, url(source.address.to_string()), secret});
@@ -30,7 +30,12 @@ void add_source(std::vector<Handout>& handouts, const Source& source, const Iden
     // Only these are fit for the internet: RTMP shows its key, and UDP has none.
     if (source.kind == "srt") handouts.push_back({"SRT from afar", url(outer), secret});
     if (source.kind == "rtmps") handouts.push_back({"OBS from afar", url(outer), secret});
+    if (source.kind == "whips") handouts.push_back({"WHIP from afar", url(outer), secret});
   };
+  if (is_whip) {
+    add("WHIP address", "/whip", "");
+    handouts.push_back({"WHIP token", key, key});
+  }
   if (source.kind.starts_with("rtmp")) {
     add("OBS server", "/live", "");
     handouts.push_back({"OBS stream key", key, key});

@@ -44,7 +44,7 @@ Result<Source> srt_caller(const Address& encoder, const std::string& query) {
 Result<Source> Source::parse(const std::string& text) {
   if (text == "-") return Source{.kind = "stdin"};
   if (text == "test") return Source{.kind = "test"};
-  for (const std::string kind : {"rtmp", "rtmps", "srt", "udp"}) {
+  for (const std::string kind : {"rtmp", "rtmps", "srt", "udp", "whip", "whips"}) {
     if (!text.starts_with(kind + "://")) continue;
     const std::string url = text.substr(0, kind == "srt" ? text.find('?') : std::string::npos);
     const auto address = resolve(url.substr(kind.size() + 3));
@@ -54,7 +54,8 @@ Result<Source> Source::parse(const std::string& text) {
     return Source{.kind = kind, .address = *address};
   }
   if (access(text.c_str(), R_OK) == 0) return Source{.kind = "file", .path = text};
-  return fail("'{}' is not a readable file, 'test', '-', or an rtmp://, srt:// or udp:// address", text);
+  return fail("'{}' is not a readable file, 'test', '-', or an rtmp://, srt://, whip:// or udp:// address",
+              text);
 }
 
 }  // namespace mixcast

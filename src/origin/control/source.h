@@ -9,9 +9,10 @@ namespace mixcast {
 
 // One --input of `mixcast broadcast`.
 struct Source {
-  std::string kind;  // "rtmp", "rtmps", "srt", "srt-caller", "udp", "file", "test" or "stdin".
-  std::string path;  // A file's.
-  Address address;   // Where the first five listen, or call.
+  std::string
+      kind;  // "rtmp", "rtmps", "srt", "srt-caller", "udp", "whip", "whips", "file", "test" or "stdin".
+  std::string path;                   // A file's.
+  Address address;                    // Where the first seven listen, or call.
   std::vector<std::string> settings;  // NAME=value, for mixcast-ingest's environment.
 
   static Result<Source> parse(const std::string& text);

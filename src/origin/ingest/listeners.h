@@ -23,6 +23,8 @@ struct SrtCall {
 };
 // For an encoder or a gateway that listens. It calls again whenever it has no connection.
 Listener call_srt(SrtCall call, Stage& stage);
+// Offers come by HTTP, and media by UDP, to the same port number.
+Result<Listener> listen_whip(const Address& address, const std::optional<TlsIdentity>& tls, Stage& stage);
 Result<Listener> listen_udp(const Address& address, Stage& stage);
 
 }  // namespace mixcast::ingest

@@ -15,7 +15,7 @@ namespace {
 constexpr std::string_view kUsage =
     "usage: mixcast-ingest [program N]... [transcode HEIGHT:KBPS]... [language CODE]... {test | stdin | file "
     "PATH | "
-    "{rtmp|rtmps|srt|srt-caller|udp} IP:PORT ...}";
+    "{rtmp|rtmps|srt|srt-caller|udp|whip|whips} IP:PORT ...}";
 
 std::string setting(const char* name) {
   const char* value = std::getenv(name);
@@ -25,9 +25,11 @@ std::string setting(const char* name) {
 Result<Listener> listen(const std::string& protocol, const Address& address, Stage& stage) {
   if (protocol == "udp") return listen_udp(address, stage);
   if (stage.key().empty()) return fail("MIXCAST_STREAM_KEY is not set");
+  const TlsIdentity tls{setting("MIXCAST_TLS_CHAIN"), setting("MIXCAST_TLS_KEY")};
   if (protocol == "rtmp") return listen_rtmp(address, std::nullopt, stage);
-  if (protocol == "rtmps")
-    return listen_rtmp(address, TlsIdentity{setting("MIXCAST_TLS_CHAIN"), setting("MIXCAST_TLS_KEY")}, stage);
+  if (protocol == "rtmps") return listen_rtmp(address, tls, stage);
+  if (protocol == "whip") return listen_whip(address, std::nullopt, stage);
+  if (protocol == "whips") return listen_whip(address, tls, stage);
   if (protocol == "srt") return listen_srt(address, setting("MIXCAST_STREAM_ID"), stage);
   if (protocol != "srt-caller") return fail("{}", kUsage);
   return call_srt({address, setting("MIXCAST_CALL_PASSPHRASE"), setting("MIXCAST_CALL_STREAMID"),

@@ -12,6 +12,11 @@ void allow_sharing(const Fd& port, int allowed) {
   setsockopt(port.get(), SOL_SOCKET, SO_REUSEADDR, &allowed, sizeof allowed);
 }
 
+void make_room_for_keyframes(const Fd& port) {
+  const int room = 4 << 20;
+  setsockopt(port.get(), SOL_SOCKET, SO_RCVBUF, &room, sizeof room);
+}
+
 bool is_multicast(const Address& address) {
   return address.is_v4() ? IN_MULTICAST(address.v4_ip()) : address.ip[0] == 0xff;
 }
@@ -21,10 +26,8 @@ bool is_multicast(const Address& address) {
 Result<std::shared_ptr<Fd>> open_port(int type, const Address& address) {
   const SocketAddress local = to_socket_address(address, address.is_v4());
   auto port = std::make_shared<Fd>(socket(local.any.sa_family, type | SOCK_CLOEXEC, 0));
-  const int keyframe_room = 4 << 20;
   if (type == SOCK_STREAM || is_multicast(address)) allow_sharing(*port, 1);
-  if (type == SOCK_DGRAM)
-    setsockopt(port->get(), SOL_SOCKET, SO_RCVBUF, &keyframe_room, sizeof keyframe_room);
+  if (type == SOCK_DGRAM) make_room_for_keyframes(*port);
   if (bind(port->get(), &local.any, sizeof local) != 0 ||
       (type == SOCK_STREAM && listen(port->get(), SOMAXCONN) != 0)) {
     return fail_errno("cannot listen for encoders on {}", address.to_string());
@@ -53,6 +56,7 @@ Result<std::vector<Fd>> open_port_at_each_address(const Address& address) {
       const SocketAddress local = to_socket_address({own.ip, address.port}, own.is_v4());
       Fd port{socket(local.any.sa_family, SOCK_DGRAM | SOCK_CLOEXEC, 0)};
       allow_sharing(port, 1);
+      make_room_for_keyframes(port);
       if (bind(port.get(), &local.any, sizeof local) == 0) ports.push_back(std::move(port));
     }
     for (const Fd& port : ports) allow_sharing(port, 0);  // Not with other programs.

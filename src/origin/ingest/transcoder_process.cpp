@@ -37,10 +37,13 @@ Command command_for(const std::vector<Rendition>& renditions) {
 }  // namespace
 
 Result<TranscoderProcess> TranscoderProcess::start(const std::vector<Rendition>& renditions) {
+  return start(command_for(renditions));
+}
+
+Result<TranscoderProcess> TranscoderProcess::start(Command command) {
   Pipe input = Pipe::open();
   Pipe output = Pipe::open();
   Pipe log = Pipe::open();
-  Command command = command_for(renditions);
   command.input = input.reading.get();
   command.output = output.writing.get();
   command.errors = log.writing.get();

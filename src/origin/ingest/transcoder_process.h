@@ -16,6 +16,8 @@ namespace mixcast::ingest {
 class TranscoderProcess {
  public:
   static Result<TranscoderProcess> start(const std::vector<Rendition>& renditions);
+  // Any other that reads and writes MPEG-TS.
+  static Result<TranscoderProcess> start(Command command);
 
   void write(Bytes packets);
   // It then ends, once it has put out all.

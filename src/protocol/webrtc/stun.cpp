@@ -2,6 +2,7 @@
 
 #include <isa-l/crc.h>
 #include <nettle/hmac.h>
+#include <nettle/memops.h>
 
 #include "base/crypto/crypto.h"
 #include "protocol/webrtc/host_identity.h"
@@ -38,12 +39,13 @@ void write_address(Writer& out, const Address& address) {
   for (std::size_t i = 0; i < ip.size(); ++i) out.u8(ip[i] ^ mask[i]);
 }
 
-void write_integrity(Writer& out) {
-  const ByteView covered = begin_attribute(out, kMessageIntegrity, SHA1_DIGEST_SIZE);
+std::array<std::uint8_t, SHA1_DIGEST_SIZE> integrity_of(ByteView covered, std::string_view password) {
+  std::array<std::uint8_t, SHA1_DIGEST_SIZE> digest;
   hmac_sha1_ctx hmac;
-  hmac_sha1_set_key(&hmac, kHostPassword.size(), bytes_of(kHostPassword).data());
+  hmac_sha1_set_key(&hmac, password.size(), bytes_of(password).data());
   hmac_sha1_update(&hmac, covered.size(), covered.data());
-  hmac_sha1_digest(&hmac, SHA1_DIGEST_SIZE, out.reserve(SHA1_DIGEST_SIZE).data());
+  hmac_sha1_digest(&hmac, digest.size(), digest.data());
+  return digest;
 }
 
 void write_fingerprint(Writer& out) {
@@ -67,7 +69,26 @@ std::optional<BindingRequest> parse_binding_request(ByteView datagram) {
   return in.ok() ? std::optional{request} : std::nullopt;
 }
 
+bool is_signed_with(ByteView datagram, std::string_view password) {
+  Reader in{datagram};
+  for (in.bytes(kHeaderBytes); in.remaining() > 0;) {
+    const std::size_t before = datagram.size() - in.remaining();
+    const std::uint16_t type = read_be16(in);
+    const ByteView value = in.bytes(padded(read_be16(in)));
+    if (type != kMessageIntegrity || value.size() != SHA1_DIGEST_SIZE) continue;
+    Bytes covered{datagram.begin(), datagram.begin() + before};
+    Writer length{ByteSpan{covered}.subspan(2)};
+    write_be16(length, datagram.size() - in.remaining() - kHeaderBytes);
+    return memeql_sec(integrity_of(covered, password).data(), value.data(), value.size()) != 0;
+  }
+  return false;
+}
+
 Bytes binding_reply(const BindingRequest& request, const Address& asker) {
+  return binding_reply(request, asker, kHostPassword);
+}
+
+Bytes binding_reply(const BindingRequest& request, const Address& asker, std::string_view password) {
   std::array<std::uint8_t, kMaxStunReply> buffer;
   Writer out{buffer};
   write_be16(out, kBindingSuccess);
@@ -76,7 +97,7 @@ Bytes binding_reply(const BindingRequest& request, const Address& asker) {
   out.bytes(request.transaction);
   write_address(out, asker);
   if (request.is_check) {
-    write_integrity(out);
+    out.bytes(integrity_of(begin_attribute(out, kMessageIntegrity, SHA1_DIGEST_SIZE), password));
     write_fingerprint(out);
   }
   return {out.written().begin(), out.written().end()};

@@ -20,5 +20,9 @@ struct BindingRequest {
 
 [[nodiscard]] std::optional<BindingRequest> parse_binding_request(ByteView datagram);
 [[nodiscard]] Bytes binding_reply(const BindingRequest& request, const Address& asker);
+// For a host whose password is a secret.
+[[nodiscard]] bool is_signed_with(ByteView datagram, std::string_view password);
+[[nodiscard]] Bytes binding_reply(const BindingRequest& request, const Address& asker,
+                                  std::string_view password);
 
 }  // namespace mixcast::rtc

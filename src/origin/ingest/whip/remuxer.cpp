@@ -1,0 +1,90 @@
+#include "origin/ingest/whip/remuxer.h"
+
+#include "media/table_writer.h"
+#include "origin/ingest/ffmpeg_command.h"
+
+namespace mixcast::ingest::whip {
+namespace {
+
+constexpr int kPmtPid = 0x1000;
+constexpr int kOpusPid = 0x101;
+constexpr Duration kLongestFinish = 900ms;  // A dropped publisher has a second to leave.
+// `async` fills a lost packet's time with silence, and follows a step in the timestamps.
+constexpr const char* kConversion =
+    "-probesize 32 -analyzeduration 0 -copyts -f mpegts -i pipe:0 -af aresample=async=1:min_hard_comp=0.01 "
+    "-c:a aac -aac_coder fast -b:a 160k -mpegts_copyts 1 -avoid_negative_ts disabled";
+
+// A stereo decoder takes mono packets too.
+Bytes opus_tables() {
+  const ProgramMap program{
+      1, kPmtPid, kOpusPid, {{kOpusPid, 0x06, {5, 4, 'O', 'p', 'u', 's', 0x7f, 2, 0x80, 2}}}};
+  int counter = 0;
+  Bytes packets = section_packets(kPatPid, pat_section(1, 0, {&program, 1}), counter);
+  std::ranges::copy(section_packets(kPmtPid, pmt_section(program, 0), counter), std::back_inserter(packets));
+  return packets;
+}
+
+}  // namespace
+
+Result<Remuxer> Remuxer::start(bool has_audio, const InputPlan& plan) {
+  Remuxer remuxer{plan};
+  std::ignore = remuxer.muxer_.declare(0, TsMuxer::Codec::kH264);
+  if (!has_audio) return remuxer;
+  auto converter = TranscoderProcess::start(ffmpeg({split(kConversion)}));
+  if (!converter) return fail("its audio needs FFmpeg on the server: {}", converter.error());
+  remuxer.converter_.emplace(std::move(*converter)).write(opus_tables());
+  std::ignore = remuxer.muxer_.declare(0, TsMuxer::Codec::kAac);
+  return remuxer;
+}
+
+void Remuxer::add(const Receiver::Frame& frame) {
+  if (frame.is_video) {
+    picture_ms_ = std::max<std::int64_t>(frame.time / 1ms, picture_ms_ + 1);
+    muxer_.add_picture(0, {picture_ms_, picture_ms_, frame.keyframe, frame.bytes});
+  } else if (converter_) {
+    converter_->write(pack_opus(frame));
+  }
+}
+
+Bytes Remuxer::pack_opus(const Receiver::Frame& frame) {
+  Bytes unit{0x7f, 0xe0};  // The control header, and then the size as a sum of bytes.
+  unit.resize(unit.size() + frame.bytes.size() / 255, 255);
+  unit.push_back(frame.bytes.size() % 255);
+  unit.insert(unit.end(), frame.bytes.begin(), frame.bytes.end());
+  const std::int64_t ticks = frame.time / 100us * (kTsTicksPerSecond / 10'000);
+  Bytes packets;
+  append_pes(packets, kOpusPid, opus_counter_,
+             {PesPacket::kPrivateStream, {.stamps = {{ticks, ticks}}}, unit});
+  return packets;
+}
+
+void Remuxer::add_converted(ByteView packets) {
+  for (const TsPacket packet : ts_packets(packets)) {
+    for (const AccessUnit& frame : converted_.add(packet).finished)
+      muxer_.add_sound(0, frame.pts * 1000 / kTsTicksPerSecond, frame.bytes);
+  }
+}
+
+Result<Bytes> Remuxer::poll() {
+  constexpr std::size_t kMostUnconvertedBytes = 1 << 20;
+  if (!converter_) return muxer_.take();
+  TranscoderProcess& converter = *converter_;
+  add_converted(converter.advance());
+  if (converter.has_ended() || converter.unwritten_bytes() > kMostUnconvertedBytes)
+    return fail("FFmpeg has stopped converting its audio. {}", converter.last_words());
+  return muxer_.take();
+}
+
+Bytes Remuxer::finish() {
+  if (!converter_) return muxer_.take();
+  TranscoderProcess& converter = *converter_;
+  converter.close();
+  for (const Instant limit = host_now() + kLongestFinish; !converter.has_ended() && host_now() < limit;) {
+    auto interests = converter.interests();
+    ::poll(interests.data(), interests.size(), 5);
+    add_converted(converter.advance());
+  }
+  return muxer_.take();
+}
+
+}  // namespace mixcast::ingest::whip

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "media/stream_reader.h"
+#include "origin/ingest/transcoder_process.h"
+#include "origin/ingest/ts_muxer.h"
+#include "origin/ingest/whip/receiver.h"
+
+namespace mixcast::ingest::whip {
+
+// Packs a publisher's frames into MPEG-TS. FFmpeg converts the Opus to AAC, which HLS and the page's quick
+// player need. Video does not wait for that.
+class Remuxer {
+ public:
+  static Result<Remuxer> start(bool has_audio, const InputPlan& plan);
+
+  void add(const Receiver::Frame& frame);
+  // Whole TS packets. Call it every few milliseconds. It fails if FFmpeg has died.
+  Result<Bytes> poll();
+  // The rest, for which it waits a moment.
+  [[nodiscard]] Bytes finish();
+
+ private:
+  explicit Remuxer(const InputPlan& plan) : muxer_(plan.languages) {}
+
+  [[nodiscard]] Bytes pack_opus(const Receiver::Frame& frame);
+  void add_converted(ByteView packets);
+
+  TsMuxer muxer_;
+  std::int64_t picture_ms_ = 0;
+  std::optional<TranscoderProcess> converter_;
+  int opus_counter_ = 0;
+  StreamReader converted_;
+};
+
+}  // namespace mixcast::ingest::whip

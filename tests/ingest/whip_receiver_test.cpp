@@ -1,0 +1,126 @@
+#include <gmock/gmock.h>
+
+#include "base/random.h"
+#include "origin/ingest/whip/receiver.h"
+
+namespace mixcast::ingest::whip {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+
+enum PayloadType { kVideo = 96, kRtx, kAudio };
+
+void put(Bytes& out, int width, std::uint64_t value) {
+  while (width-- > 0) out.push_back(value >> 8 * width);
+}
+
+Bytes rtp(PayloadType type, int sequence, std::uint32_t timestamp, const Bytes& payload, bool marker = true) {
+  Bytes packet{0x80, static_cast<std::uint8_t>(type | (marker ? 0x80 : 0))};
+  put(packet, 2, sequence);
+  put(packet, 4, timestamp);
+  put(packet, 4, type);
+  if (type == kRtx) put(packet, 2, sequence);
+  std::ranges::copy(payload, std::back_inserter(packet));
+  return packet;
+}
+
+// A picture is three packets: an SPS, and a slice in two fragments. Every tenth is a keyframe. Both the
+// sequence numbers and the timestamps soon wrap.
+class WhipReceiver : public ::testing::Test {
+ protected:
+  static constexpr int kFirstSequence = 65'500;
+
+  void send(int index, PayloadType type = kVideo) {
+    const auto number = static_cast<std::uint8_t>(index / 3);
+    const auto slice = [&](int flag) { return static_cast<std::uint8_t>(flag | (number % 10 == 0 ? 5 : 1)); };
+    const std::array<Bytes, 3> parts{
+        {{24, 0, 2, 0x67, 1}, {28, slice(0x80), 0x88}, {28, slice(0x40), number}}};
+    receiver.handle_rtp(
+        now, rtp(type, kFirstSequence + index, (number - 5) * 3600, parts[index % 3], index % 3 == 2));
+  }
+
+  void report(PayloadType source, std::uint64_t seconds, std::uint32_t timestamp) {
+    Bytes packet{0x80, 200, 0, 6};
+    put(packet, 4, source);
+    put(packet, 8, seconds << 32);
+    put(packet, 4, timestamp);
+    put(packet, 8, 0);
+    receiver.handle_rtcp(now, packet);
+  }
+
+  // Returns the packets that it asks for.
+  std::vector<int> advance(Duration by) {
+    now += by;
+    const auto frames = receiver.poll_frames(now);
+    for (const Receiver::Frame& frame : frames.value()) {
+      if (frame.is_video) pictures.push_back(frame.bytes.back());
+      (frame.is_video ? picture_time : audio_time) = frame.time;
+    }
+    std::vector<int> asked;
+    for (const Bytes& packet : receiver.poll_feedback(now)) {
+      keyframe_requests += packet[1] == 206 ? 1 : 0;
+      for (std::size_t at = 12; packet[1] == 205 && at < packet.size(); at += 4)
+        asked.push_back(static_cast<std::uint16_t>((packet[at] << 8 | packet[at + 1]) - kFirstSequence));
+    }
+    return asked;
+  }
+
+  Instant now{1h};
+  Receiver receiver{now,
+                    {.sections = {{.kind = "video", .payload_type = kVideo, .rtx_payload_type = kRtx},
+                                  {.kind = "audio", .payload_type = kAudio}},
+                     .takes_lone_feedback = true}};
+  std::vector<int> pictures;
+  Duration picture_time{};
+  Duration audio_time{};
+  int keyframe_requests = 0;
+};
+
+TEST_F(WhipReceiver, LostPacketsAreAskedForUntilEveryPictureIsWhole) {
+  Random line{1};
+  for (int index = 0; index < 600; ++index) {
+    if (index == 0 || index > 500 || !line.chance(0.2)) send(index);
+    for (const int asked : advance(13ms)) {
+      if (!line.chance(0.2)) send(asked, kRtx);
+    }
+  }
+  ASSERT_EQ(pictures.size(), 200);
+  EXPECT_TRUE(std::ranges::is_sorted(pictures));
+  EXPECT_FALSE(receiver.take_loss());
+}
+
+TEST_F(WhipReceiver, APacketThatNeverComesCostsThePicturesUpToAKeyframeWhichIsAskedFor) {
+  for (int index = 0; index < 30; ++index) send(index == 7 ? 6 : index);
+  EXPECT_THAT(advance(10ms), ElementsAre(7));
+  EXPECT_EQ(keyframe_requests, 0);
+  advance(1s);
+  EXPECT_EQ(keyframe_requests, 1);
+  EXPECT_TRUE(receiver.take_loss());
+  for (int index = 30; index < 36; ++index) send(index);
+  advance(10ms);
+  EXPECT_THAT(pictures, ElementsAre(0, 1, 10, 11));
+}
+
+TEST_F(WhipReceiver, SenderReportsPutAudioThatCameLateBesideItsPicture) {
+  for (const int index : {0, 1, 2}) send(index);
+  advance(400ms);
+  receiver.handle_rtp(now, rtp(kAudio, 1, 7000, {1}));
+  advance(0ms);
+  EXPECT_EQ(audio_time - picture_time, 400ms);
+  report(kVideo, 100, -5 * 3600);
+  report(kAudio, 101, 7000 + 48'000);
+  receiver.handle_rtp(now, rtp(kAudio, 2, 7960, {1}));
+  advance(20ms);
+  EXPECT_EQ(audio_time - picture_time, 20ms);
+}
+
+TEST_F(WhipReceiver, BFramesAreRefusedByName) {
+  for (const int index : {0, 1, 2, 3, 4, 5}) send(index);
+  receiver.handle_rtp(now, rtp(kVideo, kFirstSequence + 6, -16'000, {1, 0x88}));
+  const auto frames = receiver.poll_frames(now);
+  EXPECT_THAT(frames ? "" : frames.error(), HasSubstr("B-frames"));
+}
+
+}  // namespace
+}  // namespace mixcast::ingest::whip
