@@ -28,6 +28,8 @@ struct Case {
   std::array<Duration, 2> dies{8s, 18s};
   Duration late = 1s;
   std::optional<Show> second_encoder;
+  int seed = 1;
+  int rounds = 12;
 };
 
 std::ostream& operator<<(std::ostream& out, const Case& each) { return out << each.name; }
@@ -76,6 +78,19 @@ const std::vector<Case> kCases{
      .story = Story::kLosses},
     {"LossesAtOnceWithOneMuxer", {kShared, kShared}, {}, Outcome::kEither, Story::kLossesAtOnce},
     {"LossesAtOnceWithTwoMuxers", {"", kPrompt}, {}, Outcome::kEither, Story::kLossesAtOnce},
+    // In some of these rounds, a loss shows only at a picture that the export takes from the other input.
+    {.name = "HiddenLossesWithOneMuxer",
+     .routes{kShared, kShared},
+     .outcome = Outcome::kEither,
+     .story = Story::kLossesAtOnce,
+     .seed = 8101,
+     .rounds = 150},
+    {.name = "HiddenLossesWithTwoMuxers",
+     .routes{"", kPrompt},
+     .outcome = Outcome::kEither,
+     .story = Story::kLossesAtOnce,
+     .seed = 8101,
+     .rounds = 50},
     {"RtmpHasOnlyASilentStill", {kRtmp, kRtmp}, kSilentStill, Outcome::kNamed, Story::kTakeover, {2, 6}},
     {"RtmpHasOnlyASilentLoop", {kRtmp, kRtmp}, kSilentLoop, Outcome::kNamed, Story::kTakeover, {2, 6}},
     {"TwoMuxersHaveOnlyASilentStill", {"", ""}, kSilentStill, Outcome::kNamed, Story::kTakeover, {2, 6}},
@@ -176,7 +191,7 @@ class Trial : public ::testing::TestWithParam<Case> {
     return servers.exported();
   }
 
-  Random random{static_cast<std::uint64_t>(setting("SEED", 1))};
+  Random random{static_cast<std::uint64_t>(setting("SEED", GetParam().seed))};
 
  private:
   std::map<std::tuple<const Bytes*, std::string, int>, std::vector<Cut>> delivered_;
@@ -190,7 +205,7 @@ TEST_P(Trial, IsExactOrNamed) {
   const auto essence = essence_of(bytes_of(deliver(source, kShared, 0)), hevc);
   ASSERT_GE(essence.size(), 2);
   int named = 0;
-  for (int round = 0; round < setting("ROUNDS", how.story == Story::kLossesAtOnce ? 100 : 12); ++round) {
+  for (int round = 0; round < setting("ROUNDS", how.rounds); ++round) {
     const Servers::Export result = join_once(source, second.empty() ? source : second);
     named += result.named;
     const std::string wrong = differences(essence_of(result.stream, hevc), essence);
