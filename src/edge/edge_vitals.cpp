@@ -41,6 +41,7 @@ Vitals edge_vitals(const EdgeStatus& status) {
            {"edge_sending_bytes_per_second", "By UDP and TCP.", report.sending},
            {"edge_sent_bytes_total", "Whole IP packets that the shards have sent.", all.bytes_sent},
            {"edge_http_stream_bytes_total", "Sent in HTTP streams.", status.http.bytes_sent},
+           {"edge_rewind_bytes_total", "Sent for rewind and replay.", status.past_bytes},
            {"edge_joins_total", "Viewers admitted.", all.tracker.joins},
            {"edge_referrals_total", "Times that a full shard sent a joiner on.", all.tracker.referrals},
            {"edge_http_refusals_total", "HTTP streams refused for lack of room.", status.http.refusals}},

@@ -1,5 +1,7 @@
 #include "edge/page_documents.h"
 
+#include <charconv>
+
 namespace mixcast {
 namespace {
 
@@ -10,7 +12,8 @@ tracking::Document document_of(const std::string& bytes) {
 }  // namespace
 
 std::vector<tracking::Document> PageDocuments::write(const PageDetails& details) {
-  const tracking::Document text = document_of(details.starts_at + '\n' + details.title);
+  const tracking::Document text =
+      document_of(fmt::format("{} {}\n{}", details.past_port, details.starts_at, details.title));
   if (!details.poster) return {text};
   if (std::exchange(poster_, details.poster) != details.poster)
     poster_document_ = document_of(poster_->bytes);
@@ -24,7 +27,10 @@ std::optional<PageDetails> PageDocuments::read(const BulletinReader& bulletin) {
   if (std::exchange(poster_document_.bytes, picture) != picture)
     poster_ = picture ? make_poster(*picture).value_or(nullptr) : nullptr;
   const std::size_t line_end = text->find('\n');
-  return PageDetails{text->substr(line_end + 1), text->substr(0, line_end), poster_};
+  const std::string line = text->substr(0, line_end);
+  PageDetails details{text->substr(line_end + 1), line.substr(line.find(' ') + 1), poster_};
+  std::from_chars(line.data(), line.data() + line.size(), details.past_port);
+  return details;
 }
 
 }  // namespace mixcast

@@ -157,6 +157,7 @@ class EdgeHost {
     status.standing = registration_.standing();
     status.is_drained = is_drained();
     if (site_) status.http = site_->stats();
+    if (site_) status.past_bytes = site_->load().bulk_bytes;
     if (status.standing == EdgeStanding::kRevoked || status.standing == EdgeStanding::kExpired) {
       outcome_ = fail("{}", explain(status.standing));
       request_stop();

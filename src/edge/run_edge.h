@@ -13,6 +13,7 @@ struct EdgeStatus {
   tracking::EdgeReport report;
   std::vector<Coordinator::ShardStatus> shards;
   StreamSite::Stats http;
+  std::uint64_t past_bytes = 0;
   bool has_stream = false;
   std::optional<ticket::Flaw> ticket_flaw;
   bool lacks_secrets = false;  // Its ticket is not a relay's.

@@ -51,7 +51,7 @@ export class Controls {
     this.#wireButtons();
     keysFrom.addEventListener("keydown", (event) => this.#handleKey(event));
     // A finger wakes the buttons only with its click, or one that has just appeared under it would take that click.
-    for (const type of ["pointermove", "click", "keydown"]) screen.addEventListener(type, (event) => (type !== "pointermove" || event.pointerType === "mouse") && this.#wake());
+    for (const type of ["pointermove", "click", "input", "keydown"]) screen.addEventListener(type, (event) => (type !== "pointermove" || event.pointerType === "mouse") && this.#wake());
     screen.addEventListener("dblclick", ({ target }) => target.closest("button, .controls") || this.#toggleFullScreen());
     screen.addEventListener("fullscreenchange", () => this.#render());
     this.#render();

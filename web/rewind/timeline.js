@@ -111,9 +111,8 @@ export class Timeline {
 
   #wire() {
     const slider = this.#slider;
-    const sliderMs = () => this.#view.beganMs + 1000 * slider.valueAsNumber;
-    slider.oninput = () => this.#aimAt(sliderMs());
-    slider.onchange = () => this.#seek(this.#aimMs ?? sliderMs());
+    slider.oninput = () => this.#aimAt(this.#view.beganMs + 1000 * slider.valueAsNumber);
+    slider.onchange = slider.onpointerup = () => void (this.#aimMs !== null && this.#seek(this.#aimMs));
     slider.onpointermove = ({ offsetX, buttons }) => buttons || this.#showAim(this.#view.fromMs + ((this.#view.toMs - this.#view.fromMs) * (offsetX - 7)) / (slider.clientWidth - 14));
     slider.onpointerleave = () => (part("aim").hidden = true);
     part("back").onclick = () => this.#seek(this.#view.positionMs - STEP_MS);

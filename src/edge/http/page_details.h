@@ -25,6 +25,8 @@ struct PageDetails {
   std::string title;
   std::string starts_at;  // RFC 3339.
   SharedPoster poster;
+  // For edges: that of `broadcast --web`, if it serves the past.
+  std::uint16_t past_port = 0;
 
   bool operator==(const PageDetails&) const = default;
 };

@@ -35,6 +35,7 @@ struct RelaySite::Site {
   HlsSite hls;
   NetSite net;
   tracking::Door hls_door{real_crypto(), channel, true, fresh_seed()};
+  std::atomic<std::uint16_t> past_port = 0;
   PageSite page;
   StreamSite& stream = page.stream();
   std::map<Address, Instant> hls_players;  // By IP address, since HLS tells no two apart.
@@ -123,8 +124,9 @@ void RelaySite::set_stream_bandwidth(Rate bandwidth) {
 }
 
 void RelaySite::offer_past(const past::UpstreamOptions& options) {
-  server_.post(
-      [site = site_, options] { site->page.offer_past(past::make_upstream(site->channel, options)); });
+  server_.post([site = site_, options] {
+    site->page.offer_past(past::make_upstream(site->channel, options, site->past_port));
+  });
 }
 
 void RelaySite::share_uplink(Rate uplink, Rate used) {
@@ -146,16 +148,23 @@ void RelaySite::set_route(const StreamSite::Route& route) {
 void RelaySite::describe(const PageDetails& details, int viewers) {
   server_.post([site = site_, details, viewers] {
     site->page.describe(details);
+    site->past_port = details.past_port;
     site->page.description()["viewers"] = viewers;
   });
 }
 
 void RelaySite::drain() {
-  server_.post([site = site_] { site->stream.drain(); });
+  server_.post([site = site_] {
+    site->stream.drain();
+    if (site->page.past() != nullptr) site->page.past()->set_drained(true);
+  });
 }
 
 void RelaySite::resume() {
-  server_.post([site = site_] { site->stream.resume(); });
+  server_.post([site = site_] {
+    site->stream.resume();
+    if (site->page.past() != nullptr) site->page.past()->set_drained(false);
+  });
 }
 
 void RelaySite::end_streams() {

@@ -21,6 +21,7 @@ class Site {
   void set_bandwidth(Rate bandwidth);
   // These are served first, since each passes a slice on to many.
   void set_edges(const std::vector<Address>& edges);
+  void set_drained(bool is_drained) { is_drained_ = is_drained; }
   // Call it a few times a second.
   void tick(Instant now, EventTime wall_clock);
 
@@ -43,6 +44,7 @@ class Site {
   std::set<Address> edges_;  // Without their ports.
   double bytes_per_second_ = static_cast<double>(kLeastBandwidth.bytes_in(1s));
   FairRate bytes_{bytes_per_second_};
+  bool is_drained_ = false;
   Instant joined_ = kNever;
   Instant full_since_ = kLongAgo;
   Instant full_at_ = kLongAgo;

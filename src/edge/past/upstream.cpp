@@ -20,22 +20,21 @@ auto progress_of(const Head& head) { return std::pair{head.to, head.ended}; }
 
 class Upstream final : public Source {
  public:
-  Upstream(const ChannelId& channel, UpstreamOptions options)
-      : channel_(channel), options_(std::move(options)) {}
+  Upstream(const ChannelId& channel, UpstreamOptions options, const std::atomic<std::uint16_t>& web_port)
+      : channel_(channel), options_(std::move(options)), web_port_(web_port) {}
 
   // An origin that is cut off from its partners still answers, so the others are asked when one has no news.
   Answer fetch_head(const std::string& folder, const std::stop_token& stop) override {
     Answer best;
-    const std::size_t count = options_.origins.size();
-    for (std::size_t first = leader_, i = 0; i < count && !stop.stop_requested(); ++i) {
-      const std::size_t origin = (first + i) % count;
-      if (best.head && host_now() < failed_[origin] + kRestAfterFailure) continue;
+    for (const std::string& origin : origins()) {
+      if (stop.stop_requested()) break;
+      if (best.head && failed_.contains(origin) && host_now() < failed_[origin] + kRestAfterFailure) continue;
       http::Client::Answer got = get(origin, folder + std::string{kHeadName}, kHeadPatience, stop);
-      if (got.status == 404 && !best.head) return leader_ = origin, Answer{Kind::kAbsent};
+      if (got.status == 404 && !best.head) return follow(origin), Answer{Kind::kAbsent};
       const std::optional<Head> head = verify_head(channel_, got.body);
       if (!head) failed_[origin] = host_now();
       if (!head || (best.head && progress_of(*head) <= progress_of(*best.head))) continue;
-      leader_ = origin;
+      follow(origin);
       best = {Kind::kFound, std::move(got.body), false, head};
       if (head->last != std::exchange(newest_, head->last)) news_at_ = host_now();
       if (host_now() - news_at_ < kLongestQuiet) break;
@@ -49,7 +48,7 @@ class Upstream final : public Source {
     const std::string key = name.to_string();
     if (auto file = disk_ ? disk_->get(key) : std::nullopt; file && verify_slice(channel_, name, *file))
       return {Kind::kFound, std::move(*file), true};
-    http::Client::Answer got = get(leader_, folder + key, kSlicePatience, stop, progress);
+    http::Client::Answer got = get(leader(), folder + key, kSlicePatience, stop, progress);
     const std::optional<Slice> slice = verify_slice(channel_, name, got.body);
     if (!slice) return {got.status == 404 ? Kind::kAbsent : Kind::kLater};
     if (disk_ && slice->is_final) disk_->put(key, got.body);
@@ -58,10 +57,31 @@ class Upstream final : public Source {
 
  private:
   struct Idle {
-    std::size_t origin = 0;
+    std::string origin;
     Instant since;
     std::unique_ptr<http::Client> client;
   };
+
+  // The leader comes first.
+  std::vector<std::string> origins() {
+    std::vector<std::string> urls = options_.origins;
+    for (const std::string& url : options_.origins) {
+      if (const std::uint16_t port = web_port_)
+        urls.push_back(fmt::format("{}:{}", url.substr(0, url.rfind(':')), port));
+    }
+    std::ranges::rotate(urls, std::ranges::find(urls, leader()));
+    return urls;
+  }
+
+  std::string leader() {
+    const std::scoped_lock lock{mutex_};
+    return leader_;
+  }
+
+  void follow(const std::string& origin) {
+    const std::scoped_lock lock{mutex_};
+    leader_ = origin;
+  }
 
   void open_cache() {
     auto opened = DiskCache::open(options_.cache_folder, options_.cache_mb * 1'000'000);
@@ -71,7 +91,7 @@ class Upstream final : public Source {
   }
 
   // The status is 0 if no answer came.
-  http::Client::Answer get(std::size_t origin, const std::string& path, Duration patience,
+  http::Client::Answer get(const std::string& origin, const std::string& path, Duration patience,
                            const std::stop_token& stop, const http::Client::Progress& progress = {}) {
     std::unique_ptr<http::Client> client = take_client(origin);
     auto answer = client ? client->get(path, kMaxSliceBytes, patience, stop, progress) : fail("no client");
@@ -82,28 +102,29 @@ class Upstream final : public Source {
   }
 
   // The one that was used last, whose congestion window is still open.
-  std::unique_ptr<http::Client> take_client(std::size_t origin) {
+  std::unique_ptr<http::Client> take_client(const std::string& origin) {
     std::unique_lock lock{mutex_};
     std::erase_if(idle_,
                   [](const Idle& each) { return !each.client || host_now() - each.since > kLongestIdle; });
     const auto found = std::ranges::find(idle_.rbegin(), idle_.rend(), origin, &Idle::origin);
     if (found != idle_.rend()) return std::move(found->client);
     lock.unlock();
-    auto client = http::Client::open(options_.origins[origin], {});
+    auto client = http::Client::open(origin, {});
     return client ? std::make_unique<http::Client>(std::move(*client)) : nullptr;
   }
 
   const ChannelId channel_;
   const UpstreamOptions options_;
+  const std::atomic<std::uint16_t>& web_port_;
   // Only one thread at a time fetches the head.
   SegmentId newest_ = -1;
   Instant news_at_ = kLongAgo;
-  std::vector<Instant> failed_{options_.origins.size(), kLongAgo};
+  std::map<std::string, Instant> failed_;
 
-  std::atomic<std::size_t> leader_ = 0;
   std::once_flag opened_;
   std::unique_ptr<DiskCache> disk_;
   std::mutex mutex_;
+  std::string leader_;
   std::vector<Idle> idle_;
 };
 
@@ -117,8 +138,9 @@ std::vector<std::string> origins_at(const std::vector<std::string>& trackers) {
   return urls;
 }
 
-std::shared_ptr<Source> make_upstream(const ChannelId& channel, UpstreamOptions options) {
-  return std::make_shared<Upstream>(channel, std::move(options));
+std::shared_ptr<Source> make_upstream(const ChannelId& channel, UpstreamOptions options,
+                                      const std::atomic<std::uint16_t>& web_port) {
+  return std::make_shared<Upstream>(channel, std::move(options), web_port);
 }
 
 }  // namespace mixcast::past

@@ -15,6 +15,8 @@ struct UpstreamOptions {
 [[nodiscard]] std::vector<std::string> origins_at(const std::vector<std::string>& trackers);
 
 // Takes the past from the origin whose archive is furthest ahead, verifies it, and keeps it on disk.
-[[nodiscard]] std::shared_ptr<Source> make_upstream(const ChannelId& channel, UpstreamOptions options);
+// Unless `web_port` is 0, each origin's host is asked there too. It must outlive the source.
+[[nodiscard]] std::shared_ptr<Source> make_upstream(const ChannelId& channel, UpstreamOptions options,
+                                                    const std::atomic<std::uint16_t>& web_port);
 
 }  // namespace mixcast::past

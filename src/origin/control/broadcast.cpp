@@ -122,6 +122,7 @@ class Director {
       page_.update({.ended = true, .next_is_on = run_of(known) > stored && !has_ended(known)});
       pass_on_settings(tracker, false);
       room_.update(Distribution{.edges = tracker.edges().reports()});
+      page_.set_edges(tracker.edges().reports());
       page_.share_uplink(options_.config.uplink, {}, options_.uplink_assumed);
       report();
     };
@@ -139,6 +140,7 @@ class Director {
     page_.describe(now->page);
     PageDetails shown = now->page;
     if (page_.has_begun()) shown.starts_at.clear();
+    if (options_.page.past.window > 0s && options_.page.web.listen) shown.past_port = page_.port();
     tracker.tell_edges(
         {2 * now->settings.revision + int{acts}, now->settings.drained_edges, page_documents_.write(shown)});
   }

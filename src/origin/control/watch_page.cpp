@@ -76,7 +76,6 @@ struct WatchPage::Site {
   PageDetails details;
   Instant on_air_at;
   std::atomic<bool> begun = false;
-  bool is_over = false;
   std::mutex mutex;  // For the next two, which the origin's thread reads.
   StreamSite::Stats stats;
   std::vector<Address> visits;
@@ -161,7 +160,6 @@ void WatchPage::set_edges(const std::vector<tracking::EdgeReport>& edges) {
     if (!edge.url.empty()) urls.push_back(edge.url);
   }
   server_.post([site = site_, hosts, urls] {
-    if (site->is_over) return;  // Edges stop reporting then, and stay for the replay.
     site->page.past()->set_edges(hosts);
     site->page.description()["rewind"]["edges"] = urls;
   });
@@ -177,10 +175,7 @@ void WatchPage::describe(const PageDetails& details) {
 bool WatchPage::has_begun() const { return site_->begun; }
 
 void WatchPage::set_event(const std::optional<EventState>& event) {
-  server_.post([site = site_, event] {
-    if (event) site->is_over = event->beacon.beacon.end.has_value();
-    site->page.set_event(event);
-  });
+  server_.post([site = site_, event] { site->page.set_event(event); });
 }
 
 void WatchPage::add(const Body& body) {

@@ -57,6 +57,7 @@ class WatchPage {
   // Holds the page's downloads, the HTTP streams and the past to what the mesh, which now sends at `used`,
   // can spare of `uplink`.
   void share_uplink(Rate uplink, Rate used, bool is_assumed);
+  [[nodiscard]] std::uint16_t port() const { return server_.address().port; }
   [[nodiscard]] const std::string& link() const { return link_; }
 
  private:
