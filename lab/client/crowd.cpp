@@ -16,6 +16,11 @@
 namespace mixcast::lab {
 namespace {
 
+// A browser answers at once. With the 4 to 16 ms of a native viewer's loop, the mesh's delay doubles
+// (journal/real-clients.md).
+constexpr Duration kShortestTurn = 1ms;
+constexpr Duration kLongestTurn = 20ms;
+
 std::string numbered(std::string path, int number) {
   const std::size_t place = path.find("{}");
   return place == std::string::npos ? path : path.replace(place, 2, std::to_string(number));
@@ -32,8 +37,19 @@ class Member {
         events_(std::move(events)),
         output_(std::move(output)) {}
 
+  // Returns when it wants a turn, whatever its sockets do.
+  Instant add_interest(std::vector<pollfd>& sockets) {
+    first_socket_ = sockets.size();
+    client_.add_interest(sockets);
+    socket_count_ = sockets.size() - first_socket_;
+    return client_.next_wakeup();
+  }
+
   // Returns whether it is done.
-  bool turn(bool leaves) {
+  bool turn(bool leaves, std::span<const pollfd> sockets) {
+    const bool is_ready =
+        std::ranges::any_of(sockets.subspan(first_socket_, socket_count_), &pollfd::revents);
+    if (!is_ready && !leaves && host_now() < client_.next_wakeup()) return false;
     if (leaves && !stopped_) tally_.note_leaving(host_now(), progress_);
     if (leaves) stop();
     client_.turn();
@@ -73,9 +89,20 @@ class Member {
   RealClient client_;
   EventLog events_;
   std::optional<Outlet> output_;
+  std::size_t first_socket_ = 0;
+  std::size_t socket_count_ = 0;
   SecondTicker ticker_;
   bool stopped_ = false;
 };
+
+void await(std::list<Member>& members, std::vector<pollfd>& sockets) {
+  const Instant now = host_now();
+  Instant wakeup = now + kLongestTurn;
+  sockets.clear();
+  for (Member& member : members) wakeup = std::min(wakeup, member.add_interest(sockets));
+  const timespec timeout{.tv_nsec = (std::max(wakeup, now) - now) / 1ns};
+  ppoll(sockets.data(), sockets.size(), &timeout, nullptr);
+}
 
 Result<> resolve_all(std::string_view flag, const std::vector<std::string>& names,
                      std::vector<Address>& into) {
@@ -118,10 +145,9 @@ class Crowd {
   Result<CrowdTally> run(int part) const {
     CrowdTally tally;
     std::list<Member> members;
-    Batcher pace;
+    std::vector<pollfd> sockets;
     for (int next = part; next < options_.count || !members.empty();) {
       const Instant now = host_now();
-      pace.note_turn(now, true);
       const bool is_over = stop_requested() || now - start_ >= from_seconds(options_.duration_s);
       if (is_over) next = options_.count;
       for (; next < options_.count && now - start_ >= from_seconds(options_.ramp_s * next / options_.count);
@@ -131,8 +157,10 @@ class Crowd {
           return fail("client {}: {}", next, added.error());
         }
       }
-      members.remove_if([&](Member& member) { return member.turn(is_over); });
-      std::this_thread::sleep_for(pace.next_turn() - host_now());
+      await(members, sockets);
+      const Instant woken = host_now();
+      members.remove_if([&](Member& member) { return member.turn(is_over, sockets); });
+      std::this_thread::sleep_for(woken + kShortestTurn - host_now());
     }
     return tally;
   }

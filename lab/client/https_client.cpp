@@ -33,6 +33,13 @@ class HttpsClient::Connection {
   }
   [[nodiscard]] bool has_failed() const { return closed_ && !response_.is_whole(); }
 
+  [[nodiscard]] pollfd interest() const {
+    return {closed_ ? -1 : socket_.get(),
+            static_cast<short>(SSL_want_read(ssl_.get()) && (unsent_.empty() || SSL_in_init(ssl_.get()) != 0)
+                                   ? POLLIN
+                                   : POLLOUT)};
+  }
+
   void ask(const std::string& target) {
     unsent_ = fmt::format("GET {} HTTP/1.1\r\nHost: {}\r\nAccept-Encoding: gzip\r\n\r\n", target,
                           server_.to_string());
@@ -78,6 +85,10 @@ bool HttpsClient::turn() {
   bool has_news = false;
   for (const auto& [request, connection] : connections_) has_news = connection->turn() || has_news;
   return has_news;
+}
+
+void HttpsClient::add_interest(std::vector<pollfd>& sockets) const {
+  for (const auto& [request, connection] : connections_) sockets.push_back(connection->interest());
 }
 
 void HttpsClient::preconnect(Instant /*now*/, const Address& server) { open(server); }

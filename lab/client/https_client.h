@@ -1,5 +1,7 @@
 #pragma once
 
+#include <poll.h>
+
 #include <memory>
 
 #include "lab/sim/web/client.h"
@@ -15,6 +17,7 @@ class HttpsClient final : public web::Client {
 
   // Writes and reads what the sockets allow. Returns whether there is a message to read.
   bool turn();
+  void add_interest(std::vector<pollfd>& sockets) const;
 
   void preconnect(Instant now, const Address& server) override;
   Request get(Instant now, const Address& server, std::string target) override;

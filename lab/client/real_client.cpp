@@ -36,6 +36,11 @@ std::optional<ViewerEvent> RealClient::poll_event() {
   return event;
 }
 
+void RealClient::add_interest(std::vector<pollfd>& sockets) const {
+  if (udp_) sockets.push_back({socket_.fd(), POLLIN});
+  if (page_) https_->add_interest(sockets);
+}
+
 // The clock is read after each step, since the process may have been paused at any point.
 void RealClient::turn() {
   for (bool more = udp_; more;) {

@@ -19,8 +19,10 @@ class RealClient {
   RealClient(Instant now, UdpSocket socket, const ClientConfig& config);
   RealClient(const RealClient&) = delete;
 
-  // Call it every few milliseconds. It never blocks.
+  // Call it when one of its sockets is ready, and at next_wakeup(). It never blocks.
   void turn();
+  void add_interest(std::vector<pollfd>& sockets) const;
+  [[nodiscard]] Instant next_wakeup() const { return node_->next_wakeup(); }
   void stop() { node_->handle_stop(host_now()); }
 
   [[nodiscard]] bool finished() const { return node_->finished(); }
