@@ -4,7 +4,6 @@
 
 #include <csignal>
 #include <fstream>
-#include <numeric>
 #include <thread>
 
 #include "lab/report/report.h"
@@ -75,14 +74,18 @@ TEST_F(ProcessMode, PagesPlayALadderExactlyThroughAnEdgesDeath) {
 
   EXPECT_EQ(report["promises_held"], true);
   EXPECT_GT(report["stream_share"], 0.1);
-  // A page may keep its HTTP stream beside the mesh, so only the coded packets show what data channels
-  // carried.
-  const auto sum = [&](const char* series) {
-    const std::vector<double> values = report["series"][series];
-    return std::accumulate(values.begin(), values.end(), 0.0);
-  };
-  EXPECT_GT(sum("useful_kbps"), 0.2 * sum("played_kbps"));
   EXPECT_GT(report["neighbors_max"], 0);
+}
+
+// Without an edge there is no HTTP stream.
+TEST_F(ProcessMode, BrowsersPlayByDataChannelsAlone) {
+  const Json report = run(R"(
+    duration_s = 17
+    stream.bitrate_kbps = 500
+    audience = {viewers = 4, ramp_s = 1, class = [{client = "browser", nat = "port_restricted"}]})");
+
+  EXPECT_EQ(report["promises_held"], true);
+  EXPECT_GT(report["due"], 0);
 }
 
 TEST_F(ProcessMode, ASmallMeshKeepsEveryPromiseThroughFaults) {
