@@ -18,7 +18,9 @@ constexpr Rate kUsualStream = Rate::kbps(2500);
 
 }  // namespace
 
-EdgePolicy::EdgePolicy() : Policy({.auctions = wire::kLanes}) {}
+// Its places are served strictly by rank: relays, captive viewers, and then borrowers. If roots shared the
+// others' queue, an overload would make the whole mesh late, and send all of it to the edge.
+EdgePolicy::EdgePolicy() : Policy({.auctions = wire::kLanes, .head_start = kMaxDelay}) {}
 
 Rooms EdgePolicy::rooms(Instant /*now*/, int /*auction*/, const Capacity& /*capacity*/) const {
   if (retired_) return {};
