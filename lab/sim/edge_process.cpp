@@ -39,6 +39,7 @@ ViewerConfig feeder_of(const World& world, HostId host, const EdgeConfig& edge, 
 }
 
 // A simulated host has one port. So the feeder talks only to the origin's host, and the shard to all others.
+// As in a real edge, the feeder has a thread of its own, and does not wait for the shard's.
 class EdgeProcess final : public Process, private Node {
  public:
   EdgeProcess(const World& world, HostId host, const Tick& now, const Seed& seed)
@@ -53,37 +54,38 @@ class EdgeProcess final : public Process, private Node {
                world.crypto.derive(seed, "shard")),
         url_(web::url_of(address_of({host}))),
         site_(world.key.channel, world.crypto.derive(seed, "site"), world.crypto),
-        host_(now.local, *this, site_, wall_offset_) {}
+        host_(now.local, shard_, site_, wall_offset_) {}
 
-  Node& node() override { return host_; }
+  Node& node() override { return *this; }
 
  private:
   static bool is_origin(const Address& address) { return address == address_of({kOriginHost}); }
 
   void handle_datagram(Instant now, const Datagram& datagram) override {
-    is_origin(datagram.from) ? feeder_.handle_datagram(now, datagram) : shard_.handle_datagram(now, datagram);
+    if (!is_origin(datagram.from)) return host_.handle_datagram(now, datagram);
+    host_.handle_wakeup(now);  // The web server must know the time when it is given a segment.
+    feeder_.handle_datagram(now, datagram);
   }
   void handle_wakeup(Instant now) override {
-    feeder_.handle_wakeup(now);
-    shard_.handle_wakeup(now);
+    host_.handle_wakeup(now);
+    if (now >= feeder_.next_wakeup()) feeder_.handle_wakeup(now);
   }
   void handle_stop(Instant now) override {
     feeder_.handle_stop(now);
-    shard_.handle_stop(now);
+    host_.handle_stop(now);
   }
-  void note_overhead(Instant now, std::size_t bytes) override { shard_.note_overhead(now, bytes); }
   std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer) override {
     while (relay_.poll_event()) {
     }
     while (const auto transmit = feeder_.poll_transmit(now, buffer)) {
       if (is_origin(transmit->to)) return transmit;
     }
-    return shard_.poll_transmit(now, buffer);
+    return host_.poll_transmit(now, buffer);
   }
   [[nodiscard]] Instant next_wakeup() const override {
-    return std::min(feeder_.next_wakeup(), shard_.next_wakeup());
+    return std::min(feeder_.next_wakeup(), host_.next_wakeup());
   }
-  [[nodiscard]] bool finished() const override { return shard_.finished(); }
+  [[nodiscard]] bool finished() const override { return host_.finished(); }
 
   void survey(Instant now, bool draining) {
     Coordinator::Survey survey{
