@@ -95,6 +95,18 @@ TEST_F(HttpStream, StartsWithTheTimeTheBeaconAndTheNewestKeyframe) {
   EXPECT_THAT(client->segments, ElementsAre(10, 11, 12, 13));
 }
 
+TEST_F(HttpStream, StartsWithTheOldestKeyframeThatTheClientAllows) {
+  add({10, 11});
+  wait(2s);
+  add({1020, 1021});
+  EXPECT_THAT(open("age_ms=2500")->segments, ElementsAre(10, 11, 1020, 1021));
+  EXPECT_THAT(open("age_ms=1500")->segments, ElementsAre(1020, 1021));
+  wait(2s);
+  EXPECT_THAT(open("age_ms=9000000000000000000")->segments, ElementsAre(1020, 1021));
+  EXPECT_THAT(open("age_ms=0")->segments, ElementsAre(1020, 1021));
+  EXPECT_EQ(open("age_ms=-1")->response.status, 400);
+}
+
 TEST_F(HttpStream, WaitsForAKeyframeIfTheNewestIsOld) {
   add({10, 11});
   wait(4s);

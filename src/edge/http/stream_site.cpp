@@ -149,7 +149,9 @@ tl::expected<StreamSite::Client, http::Response> StreamSite::read_request(
   const Rung rung = rungs_.choose(*wish);
   const auto from = number_in(option_in(request.query, "from="));
   const auto first = from ? from : number_in(option_in(request.query, "switch="));
-  stream::Cursor cursor{windows_[rung].start(event_->time(now))};
+  const auto age_ms = number_in(option_in(request.query, "age_ms="));
+  const Duration age = age_ms ? std::min(*age_ms, kMaxDelay / 1ms) * 1ms : Duration::min();
+  stream::Cursor cursor{windows_[rung].start(event_->time(now), age)};
   if (first && windows_[rung].reaches_back_to(*first)) {
     const bool same_rung = from && (rung == kWholeStream || !wish->name.empty());
     cursor = same_rung ? stream::Cursor{*first, rung} : stream::Cursor{*first};
@@ -164,7 +166,7 @@ tl::expected<StreamSite::Client, http::Response> StreamSite::read_request(
 }
 
 tl::expected<stream::Rungs::Wish, http::Response> StreamSite::read_wish(const http::Request& request) const {
-  for (const std::string name : {"from", "switch", "max_height", "change"}) {
+  for (const std::string name : {"from", "switch", "age_ms", "max_height", "change"}) {
     const std::string text = option_in(request.query, name + "=");
     if (!text.empty() && !number_in(text))
       return Refusal{refusal(400, "request", name + " must be a number")};

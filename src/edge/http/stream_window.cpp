@@ -42,8 +42,11 @@ std::vector<Window::Entry> Window::release(Instant now) {
   return due;
 }
 
-SegmentId Window::start(EventTime time) const {
+SegmentId Window::start(EventTime time, Duration most_age) const {
   if (released_.empty()) return 0;
+  for (const Entry& entry : released_) {
+    if (entry.keyframe && time - entry.born < std::min(most_age, kOldestStart)) return entry.id;
+  }
   const auto keyframe = std::find_if(released_.rbegin(), released_.rend(), std::mem_fn(&Entry::keyframe));
   return keyframe == released_.rend() || time - keyframe->born > kOldestStart ? released_.back().end
                                                                               : keyframe->id;

@@ -30,7 +30,7 @@ class Window {
     return !released_.empty() && id >= released_.front().id;
   }
   // Where a joiner looks for its first keyframe.
-  [[nodiscard]] SegmentId start(EventTime time) const;
+  [[nodiscard]] SegmentId start(EventTime time, Duration most_age = Duration::min()) const;
   // The first entry with that segment or a later one, and the first keyframe from there on. Null if none has
   // come.
   [[nodiscard]] const Entry* find(SegmentId id) const;
