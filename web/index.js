@@ -174,9 +174,9 @@ function steer() {
   considerRewind();
   considerRest();
   if (!supply) return;
-  if (!peer && canRun() && performance.now() - brokeAt > RETRY_MS && (screen.player.showing || supply.hasNoHeadStart)) joinMesh();
-  const wish = (supply.wish = screen.player.wish);
-  peer?.wishFor(wish);
+  if (!peer && canRun() && performance.now() - brokeAt > RETRY_MS && (screen.player.showing || supply.hasNoHeadStart) && !supply.needsDownlink) joinMesh();
+  supply.wish = screen.player.wish;
+  peer?.wishFor(supply.viewersWish);
   hasConnected ||= supply.isServed || Boolean(meshStatus?.connected);
   if (!canRun() && supply.isRefused && !hls && endedAt === null && hlsSites().length > 0) startHls();
   considerHls();

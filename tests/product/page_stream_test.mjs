@@ -91,7 +91,7 @@ story("a viewer whose edge is dead asks for the stream, though it hears its neig
   await world.run(8000);
   world.viewer.step = (now) => (step.call(world.viewer, now), (world.viewer.status.edgeIsLost = true));
   await world.run(200);
-  assert.deepEqual([world.edges.b.requests.length, world.viewer.leastDelayMs], [1, 1200]);
+  assert.deepEqual([world.edges.b.requests.length, world.viewer.leastDelayMs], [1, 1450]);
 });
 
 story("a viewer that is followed twice is read only once", async (world) => {

@@ -39,7 +39,8 @@ export class Edge {
     await new Promise((resolve, reject) => (signal.addEventListener("abort", reject), this.state !== "silent" && setTimeout(resolve, 80)));
     if (this.state === "down") throw new TypeError("refused");
     if (Array.isArray(this.state)) return new Response(JSON.stringify(this.state[1]), { status: this.state[0] });
-    const next = Number(url.searchParams.get("from") ?? Math.floor(this.#newest / GOP) * GOP);
+    const oldest = Math.ceil((this.#world.now - url.searchParams.get("age_ms")) / FRAME_MS / GOP);
+    const next = Number(url.searchParams.get("from") ?? Math.min(oldest, Math.floor(this.#newest / GOP)) * GOP);
     const start = (body) => {
       const stream = { body, next, clockAt: 0 };
       this.streams.add(stream);
@@ -76,7 +77,7 @@ export class Viewer extends EventTarget {
 
   takeWhole() {}
 
-  setLeastDelay(ms) {
+  setDelay(ms) {
     this.leastDelayMs = ms;
   }
 

@@ -18,6 +18,8 @@ import { verifierFor } from "./verifier.js";
 
 const TICK_MS = 50;
 const NEXT_EDGE_MS = 300; // A new TLS connection answers in three round trips.
+// For a page that has lost its line. TCP would try again after 3 s, but the answer to so old a request leaves the age of its video in doubt.
+const UNANSWERED_MS = 2800;
 const SUSPECT_MS = 600; // An edge sends its clock every 250 ms.
 const NO_VIDEO_MS = { least: 4000, most: 64_000 }; // An edge may be cut off. It doubles, since the event may only have paused.
 const RETRY_MS = { least: 250, most: 8000, useless: 60_000 };
@@ -38,6 +40,7 @@ export class EdgeStream {
   /** @type {ReturnType<typeof setInterval> | undefined} */
   #timer;
   #noVideoMs = NO_VIDEO_MS.least;
+  #wasServed = false;
 
   /**
    * @param {{id: string, channel: number[]}} channel Its id, in hex and in bytes.
@@ -105,8 +108,10 @@ export class EdgeStream {
 
   #tend() {
     const now = uptime();
-    for (const each of this.#connections) if (now - Math.max(each.openedAt, each.heardAt) > DEAD_MS) each.close();
-    const hasHope = this.#connections.some((each) => this.#isUseful(each) && (now - each.heardAt < SUSPECT_MS || now - each.openedAt < NEXT_EDGE_MS));
+    for (const each of this.#connections) if (now - Math.max(each.openedAt, each.heardAt) > (each.heardAt > -Infinity || !this.#wasServed ? DEAD_MS : UNANSWERED_MS)) each.close();
+    // With few edges the tries spread out, so that one comes soon after the line is back.
+    const turnMs = Math.min(this.refusals ? Infinity : NEXT_EDGE_MS * this.#connections.length, Math.max(UNANSWERED_MS / this.#edges.size, NEXT_EDGE_MS));
+    const hasHope = this.#connections.some((each) => this.#isUseful(each) && (now - each.heardAt < SUSPECT_MS || now - each.openedAt < turnMs));
     const [next] = this.#askable;
     if (this.#timer && !hasHope && next) this.#connect(...next);
   }
@@ -120,7 +125,8 @@ export class EdgeStream {
     const backoffMs = Math.min(Math.max(RETRY_MS.least * 2 ** edge.failures++, Number(retry_ms) || 0), RETRY_MS.most);
     // Two pages with one ticket would take the stream from each other in turn.
     const waitMs = reason === "absent" || connection.leaving?.reason === "ticket" ? RETRY_MS.useless : reason === "forged" ? RETRY_MS.most : backoffMs;
-    Object.assign(edge, { connection: undefined, reason, retryAt: uptime() + waitMs * (0.5 + Math.random()) });
+    const since = connection.heardAt > -Infinity ? uptime() : connection.openedAt;
+    Object.assign(edge, { connection: undefined, reason, retryAt: since + waitMs * (0.5 + Math.random()) });
     this.#demote(site, edge);
     this.add(edges);
     if (reason === "ticket") for (const other of this.#edges.values()) Object.assign(other, { reason, retryAt: edge.retryAt });

@@ -4,6 +4,7 @@
 // An edge's segments come as soon as they exist, and wait here until they are `delayMs` old. The mesh's come when its
 // viewer plays them, at a delay of its own. So `delayMs` glides to that one. Once they have met, it only *follows*:
 // it passes each of the viewer's segments on at once, and all decisions about delay and skips are the viewer's again.
+// In an event with edges it never follows, and keeps a buffer of its own, so that an edge can fill a gap (journal/page-buffer.md).
 //
 // In a ladder the two may bring different rungs. Both wait here, and the rung changes only at a keyframe.
 
@@ -22,14 +23,20 @@ const HURRY_MS = 1800;
 const HURRY_CUSHION_MS = 450;
 const LONGEST_LEAD_MS = 1500;
 const MOST_DELAY_MS = 5000;
-export const STREAM_DELAY_MS = 1200; // Time to notice a dead edge and to reach the next. A mesh of browsers needs about as much.
+const STREAM_DELAY_MS = 1200; // Time to notice a dead edge and to reach the next. A mesh of browsers needs about as much.
 const FAR_BEHIND_MS = 1000; // Less than this is not worth a jump.
 // A large first keyframe uses up TCP's slow start, so what follows it may come a round trip later. In a ladder a keyframe spans many
 // segments, so the first does not tell its size.
 const LARGE_KEYFRAME_BYTES = 50_000;
 const START_CUSHION_MS = 200;
 const LONGEST_CUSHION_WAIT_MS = 800; // From the first part of the keyframe.
+const LATE_MS = 2850; // Further behind, a picture is no longer live, and a jump is better than a long glide.
 const OLDEST_MS = 5300;
+const OLDEST_WANTED_MS = 4300; // To go on from an older segment would lose more time than promise 3 allows.
+const FREEZE = { leastMs: 1900, oldestMs: 3500 }; // After a freeze of the page, nothing older is played.
+const RESUMING_DELAY_MS = 2000; // After a break the mesh's keyframe waits until this age, since an edge may bring the one before.
+// A better estimate of an edge's clock must not make the picture jump, so pacing follows it at this rate.
+const CLOCK = { slew: 0.01, smallStepMs: 1000 };
 const HARMLESS_DOUBT_MS = 500; // The most delay and the oldest age leave room for so much.
 const GAP_WAIT_MS = 1000; // For an edge to bring what lies before the mesh's first segment.
 const SAME_MOMENT_MS = 15;
@@ -51,6 +58,8 @@ export class Splicer {
   delayMs = 0;
   /** The event's fixed delay, or 0. */
   fixedDelayMs = 0;
+  /** 0 in an event without edges. */
+  leastDelayMs = 0;
   following = true;
   /** The signed end has been reached. */
   ended = false;
@@ -62,10 +71,12 @@ export class Splicer {
   #last;
   #playedAt = -Infinity;
   #beganAt = -Infinity;
+  #advancedAt = -Infinity;
+  #oldestBornAt = -Infinity;
   /** @type {Map<number, number>} By number, of what edges have brought lately. */
   #edgeBirths = new Map();
-  #edge = { id: -1, cameAt: -Infinity };
-  #mesh = { rung: 0, delayMs: 0, cameAt: -Infinity, beganAt: -Infinity, clockSkewMs: 0 };
+  #edge = { id: -1, cameAt: -Infinity, clockMs: NaN };
+  #mesh = { id: -1, rung: 0, delayMs: 0, cameAt: -Infinity, beganAt: -Infinity, clockSkewMs: 0 };
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #timer;
 
@@ -89,13 +100,25 @@ export class Splicer {
 
   /** Whether the mesh's segments come in time to be played. */
   get meshSuffices() {
-    return this.#meshFlows && this.#mesh.rung === this.rung && this.#mesh.delayMs <= this.delayMs + SAME_MOMENT_MS;
+    const next = this.#meshFlows && this.playing ? this.wanted : null;
+    return next?.rung === this.#mesh.rung && next.id > this.#mesh.id && this.#mesh.delayMs <= this.delayMs + SAME_MOMENT_MS;
   }
 
   /** The first segment that is missing, if it could still be played, and the rung of the one before it. */
   get wanted() {
-    const newest = this.#queue.reduce((before, next) => (before && next.id === before.id + 1 && (next.keyframe || next.rung === before.rung) ? next : before), this.#last);
-    return newest && uptime() - newest.bornAt < OLDEST_MS ? { id: newest.id + 1, rung: newest.rung } : null;
+    const newest = this.#lastInRow;
+    return newest && newest.bornAt > Math.max(uptime() - (this.fixedDelayMs ? OLDEST_MS : OLDEST_WANTED_MS), this.#oldestBornAt) ? { id: newest.id + 1, rung: newest.rung } : null;
+  }
+
+  /** For how long it can play on. */
+  get bufferMs() {
+    const newest = this.#lastInRow;
+    return newest ? newest.pacedFrom + this.delayMs - uptime() : 0;
+  }
+
+  /** Whether the page has been frozen, and has played nothing since. */
+  get wasFrozen() {
+    return this.#last !== undefined && this.#last.bornAt < this.#oldestBornAt;
   }
 
   /** How long it is until the keyframe that cut() would return is played. */
@@ -110,12 +133,21 @@ export class Splicer {
     return id;
   }
 
-  /** @param {Segment} segment */
+  /** The mesh may go on in another rung than a keyframe that the stream leaves behind. So this forgets the first that the mesh has yet to bring, and all after it. */
+  leaveToMesh() {
+    const at = this.#queue.findIndex(({ id, keyframe }) => keyframe && id > this.#mesh.id);
+    if (at >= 0) this.#queue.length = at;
+  }
+
+  /** @param {Segment & {bornMs?: number}} segment `bornMs` is by the event's clock. */
   fromEdge(segment) {
-    this.#edge = { id: segment.id, cameAt: uptime() };
-    this.#edgeBirths.set(segment.id, segment.bornAt);
+    const clockMs = Number(segment.bornMs) - segment.bornAt;
+    const [stepMs, slewMs] = [clockMs - this.#edge.clockMs, CLOCK.slew * Math.min(uptime() - this.#edge.cameAt, LONGEST_SILENCE_MS)];
+    const lagMs = this.#last && Math.abs(stepMs) < CLOCK.smallStepMs ? stepMs - clamp(stepMs, -slewMs, slewMs) : 0;
+    this.#edge = { id: segment.id, cameAt: uptime(), clockMs: clockMs - lagMs };
+    this.#edgeBirths.set(segment.id, segment.bornAt + lagMs);
     for (const id of this.#edgeBirths.keys()) if (this.#edgeBirths.size <= MOST_QUEUED || !this.#edgeBirths.delete(id)) break;
-    this.#add({ ...segment, pacedFrom: segment.bornAt, cameAt: uptime() });
+    this.#add({ ...segment, pacedFrom: segment.bornAt + lagMs, cameAt: uptime() });
   }
 
   /** @type {(segment: Segment, follows?: number) => void} `follows` is the number before it, unless the viewer had a break. */
@@ -123,8 +155,17 @@ export class Splicer {
     const [cameAt, edgeBirth] = [uptime(), this.#edgeBirths.get(segment.id)];
     const clockSkewMs = edgeBirth === undefined ? this.#mesh.clockSkewMs : segment.bornAt - edgeBirth;
     const pacedFrom = segment.bornAt - clockSkewMs;
-    this.#mesh = { rung: segment.rung, delayMs: cameAt - pacedFrom, cameAt, beganAt: follows === undefined ? cameAt : this.#mesh.beganAt, clockSkewMs };
+    this.#mesh = { id: segment.id, rung: segment.rung, delayMs: cameAt - pacedFrom, cameAt, beganAt: follows === undefined ? cameAt : this.#mesh.beganAt, clockSkewMs };
     this.#add({ ...segment, pacedFrom, cameAt, mesh: { follows } });
+  }
+
+  noteMeshBreak() {
+    this.#mesh.cameAt = -Infinity;
+  }
+
+  /** Call ten times a second. */
+  tick() {
+    this.#advance();
   }
 
   close() {
@@ -137,6 +178,16 @@ export class Splicer {
     return this.#queue.filter(({ keyframe, mesh }) => keyframe && !mesh).at(-1);
   }
 
+  get #lastInRow() {
+    /** @type {(before: Queued, next: Queued) => boolean} */
+    const continues = (before, next) => (next.id === before.id + 1 || next.mesh?.follows === before.id) && (next.keyframe || next.rung === before.rung);
+    return this.#queue.reduce((before, next) => (before && continues(before, next) ? next : before), this.#last);
+  }
+
+  get #leastMs() {
+    return this.fixedDelayMs ? 0 : this.leastDelayMs;
+  }
+
   get #meshFlows() {
     return uptime() - this.#mesh.cameAt < LONGEST_SILENCE_MS;
   }
@@ -144,7 +195,7 @@ export class Splicer {
   get #targetMs() {
     const meshMs = this.#mesh.delayMs + (this.#mesh.rung === this.rung ? 0 : OTHER_RUNG_LEAD_MS);
     const streamMs = this.fixedDelayMs || (this.rung ? LADDER_DELAY_MS : STREAM_DELAY_MS);
-    return Math.min(this.#meshFlows ? meshMs : streamMs, MOST_DELAY_MS);
+    return clamp(this.#meshFlows && (meshMs < LATE_MS || !this.#leastMs) ? meshMs : streamMs, this.#leastMs, MOST_DELAY_MS);
   }
 
   /** @param {Queued} segment */
@@ -153,7 +204,7 @@ export class Splicer {
     if (segment.id <= (this.#last?.id ?? -1) || this.#queue.length === MOST_QUEUED) return;
     let at = this.#queue.length;
     while (at > 0 && this.#queue[at - 1].id >= segment.id) --at;
-    const twins = this.#queue.slice(at, at + 2).filter(({ id }) => id === segment.id);
+    const twins = this.#queue.slice(at, at + 2).filter(({ id, mesh, rung }) => id === segment.id && (rung === segment.rung || !mesh !== !segment.mesh));
     const [mesh, edge] = [true, false].map((isMesh) => [...twins, segment].find((each) => Boolean(each.mesh) === isMesh));
     this.#queue.splice(at, twins.length, ...[mesh ?? [], edge && edge.rung !== mesh?.rung ? edge : []].flat());
     this.#advance();
@@ -161,13 +212,15 @@ export class Splicer {
 
   #advance() {
     clearTimeout(this.#timer);
+    if (this.#last && this.#leastMs && uptime() - this.#advancedAt > FREEZE.leastMs) this.#oldestBornAt = uptime() - FREEZE.oldestMs;
+    this.#advancedAt = uptime();
     while (this.#queue.length > 0) {
       const [next, now] = [this.#queue[0], uptime()];
       const fits = !this.#last || (next.id > this.#last.id && (next.keyframe || next.isEnd || next.rung === this.rung));
       const waitMs = fits ? this.#dueAt(now, next) - now : 0;
       if (waitMs >= 1) return void (this.#timer = setTimeout(() => this.#advance(), waitMs));
       this.#queue.shift();
-      if (fits && (next.mesh || this.#isPlayable(now, next))) this.#play(now, next);
+      if (fits && next.bornAt >= this.#oldestBornAt && (next.mesh || this.#isPlayable(now, next))) this.#play(now, next);
       else if (fits) this.#skips.noteDrop();
     }
   }
@@ -186,17 +239,27 @@ export class Splicer {
 
   /** @type {(now: number, next: Queued) => number} */
   #dueAt(now, next) {
-    if (next.mesh && !this.#goesOn(next)) return this.#last && this.#edge.id < next.id ? Math.min(next.cameAt, this.#edge.cameAt) + GAP_WAIT_MS : now;
+    if (next.mesh && !this.#goesOn(next)) {
+      const filledAt = this.#last && this.#edge.id < next.id ? Math.min(next.cameAt, this.#edge.cameAt) + GAP_WAIT_MS : now;
+      return this.#leastMs && this.#playedAt > -Infinity ? Math.max(filledAt, next.pacedFrom + RESUMING_DELAY_MS) : filledAt;
+    }
     if (next.mesh && this.following) return now;
     const newest = this.#queue[this.#queue.length - 1];
     const lacksCushion = (next.rung > 0 || next.media.length > LARGE_KEYFRAME_BYTES) && newest.pacedFrom - next.pacedFrom < START_CUSHION_MS;
     const cushionedAt = lacksCushion ? next.cameAt + LONGEST_CUSHION_WAIT_MS : now;
     if (!this.#last) return Math.max(next.pacedFrom + Math.min(this.fixedDelayMs, MOST_DELAY_MS) - LONGEST_LEAD_MS, cushionedAt);
-    if (now - this.#beganAt < HURRY_MS && this.delayMs > this.#targetMs + FAR_BEHIND_MS) {
-      if (now - newest.pacedFrom + HURRY_CUSHION_MS < this.#targetMs) this.delayMs = this.#targetMs;
-    }
+    this.#hurry(now);
     const dueAt = next.pacedFrom + this.delayMs - (next.mesh ? SAME_MOMENT_MS : 0);
     return this.#last.mesh && !next.mesh && next.rung !== this.rung ? Math.max(dueAt, this.#mesh.cameAt + MESH_PAUSE_MS) : dueAt;
+  }
+
+  /** @param {number} now */
+  #hurry(now) {
+    const aimMs = this.#targetMs;
+    const isLate = this.delayMs > LATE_MS && aimMs < LATE_MS;
+    if (!isLate && (now - this.#beganAt >= HURRY_MS || this.delayMs <= aimMs + FAR_BEHIND_MS)) return;
+    const neededMs = this.delayMs - this.bufferMs + HURRY_CUSHION_MS;
+    if (neededMs < (isLate ? LADDER_DELAY_MS : aimMs)) this.delayMs = Math.max(aimMs, neededMs);
   }
 
   /** @type {(now: number, segment: Queued) => void} */
@@ -209,9 +272,9 @@ export class Splicer {
     if (this.ended || !goesOn) this.feed.break();
     if (!this.ended) this.feed.play(segment);
     const hasMet = now - segment.cameAt < SAME_MOMENT_MS && now - this.#mesh.beganAt > HURRY_MS; // A viewer hurries at first.
-    this.following = Boolean(segment.mesh) && (this.following || hasMet || !goesOn);
+    this.following = Boolean(segment.mesh) && !this.#leastMs && (this.following || hasMet || !goesOn);
     // A segment that came late has stopped the picture, and the delay has grown by as much.
-    const delayMs = this.following || !this.#last ? ageMs : Math.max(this.delayMs, segment.cameAt - segment.pacedFrom);
+    const delayMs = this.following || !goesOn ? ageMs : Math.max(this.delayMs, segment.cameAt - segment.pacedFrom);
     this.delayMs = Math.min(delayMs + clamp(this.#targetMs - delayMs, -glideMs, glideMs), MOST_DELAY_MS - excessDoubtMs(segment));
     [this.#last, this.#playedAt] = [segment, now];
     if (resumes) this.#beganAt = now;

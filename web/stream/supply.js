@@ -4,12 +4,12 @@
 import { uptime } from "../time.js";
 import { EdgeStream } from "./edge_stream.js";
 import { AUDIO_RUNG, RungChoice } from "./rung_choice.js";
-import { Splicer, STREAM_DELAY_MS } from "./splicer.js";
+import { Splicer } from "./splicer.js";
 
 /**
- * @typedef {{state: string, connected?: boolean, playsStreamed?: boolean, edgeIsLost?: boolean, unheardMs?: number, neighbors?: number, rungs?: {name: string, height: number}[]}} Status A viewer's, as peer.js has it.
+ * @typedef {{state: string, connected?: boolean, playsStreamed?: boolean, edgeIsLost?: boolean, starves?: boolean, max_upload_kbps?: number | null, unheardMs?: number, neighbors?: number, rungs?: {name: string, height: number}[]}} Status A viewer's, as peer.js has it.
  * @typedef {Uint8Array & {id: bigint, keyframe: boolean, rung?: number, audioOnly?: boolean, ageMs: number, sentMs: number}} Labeled
- * @typedef {EventTarget & {openVideo(): ReadableStream<Labeled>, takeWhole(rung: number, whole: Uint8Array): void, setLeastDelay(ms: number): void, status: Status}} Peer
+ * @typedef {EventTarget & {openVideo(): ReadableStream<Labeled>, takeWhole(rung: number, whole: Uint8Array): void, setDelay(leastMs: number, mostMs: number): void, status: Status}} Peer
  */
 
 const MESH_AFTER_MS = 1200; // At the latest, if no picture has come from an edge.
@@ -18,8 +18,15 @@ const CUT_OFF_MS = 500; // Neighbors speak several times a second, with or witho
 // A viewer that hears its neighbors is probably only waiting for the encoder, like everybody. They must not all ask at once.
 const PATIENCE_MS = { least: 1000, spread: 4000 };
 const NO_MESH_MS = 4000; // After which a mesh that has reached nobody is taken to be blocked.
-// The viewer's two files share the downlink with the stream, and a measurement may end a while after them.
-const LOADING = { flows: 3, afterMs: 500, mostMs: 8000 };
+// The viewer's two files share the downlink with the stream, which spoils its measurement until a while after them.
+const LOADING = { afterMs: 500, mostMs: 8000 };
+// The rest is for events with edges, and journal/page-buffer.md has its reasons. Those files wait until the page has this buffer.
+const HEAD_START = { bufferMs: 900, narrowBufferMs: 2000, mostMs: 8000 };
+const SLOW_START_MS = 400; // Until so long after the first picture, TCP may not have filled the downlink.
+// Most pages that share nothing are on phones, whose radio stops for a second now and then. A viewer that joins plays soon, so that the stream can end.
+const DELAY_MS = { sharing: 1450, notSharing: 2000, most: 2700, joiningViewer: 700 };
+// An older first keyframe gives a buffer at once. After a fault it must be from before the fault's end, which the page learns of late.
+const KEYFRAME_AGE_MS = { start: 2250, resume: 3300 };
 // The page's own words, since a link can name any edge.
 const NO_TICKET = "this event needs a ticket";
 const BAD_TICKET = "the ticket is not valid, has expired, or is in use by another viewer";
@@ -42,7 +49,10 @@ export class Supply {
   #patienceMs = PATIENCE_MS.least + Math.random() * PATIENCE_MS.spread;
   #meshCarries = false;
   #sharesLineUntil = -Infinity;
-  #eventHasEdges = false;
+  #eventHasEdges;
+  #hasHandedOver = false;
+  #firstPictureAt = Infinity;
+  #narrowHeight = 0; // Of the rung that the downlink carries twice, as it must until the handover. 0: no limit is known.
 
   /**
    * @param {{id: string, channel: number[], options: URLSearchParams}} link
@@ -54,11 +64,13 @@ export class Supply {
     this.#choice.wish = wish;
     const ticket = link.options.get("ticket");
     this.#hasTicket = Boolean(ticket);
+    this.#eventHasEdges = link.options.has("edge");
     this.#splicer = new Splicer(onChange);
     this.#stream = new EdgeStream(link, {
       query: () => ({
         ...(ticket && { ticket }),
         ...this.#position(),
+        ...(this.#eventHasEdges && { age_ms: String(this.#firstPictureAt < Infinity ? KEYFRAME_AGE_MS.resume : KEYFRAME_AGE_MS.start) }),
         ...(uptime() - this.#meshConnectedAt > NO_MESH_MS && { confined: "1" }),
         ...(this.#peer?.status.neighbors && !this.#isCutOff(this.#peer.status) && { tracked: "1" }),
       }),
@@ -77,6 +89,16 @@ export class Supply {
   /** Whether there is no first picture that the mesh's download could delay. */
   get hasNoHeadStart() {
     return this.isRefused || uptime() - this.#beganAt > MESH_AFTER_MS;
+  }
+
+  /** Whether the viewer's files would stop the picture if they were fetched now. */
+  get needsDownlink() {
+    const isEarly = !this.#peer && this.#eventHasEdges && this.isServed && uptime() - this.#beganAt < HEAD_START.mostMs;
+    return isEarly && this.#splicer.bufferMs < (this.#narrowHeight ? HEAD_START.narrowBufferMs : HEAD_START.bufferMs);
+  }
+
+  get viewersWish() {
+    return this.#narrowHeight && !this.#hasHandedOver ? { ...this.#choice.wish, maxHeight: this.#narrowHeight } : this.#choice.wish;
   }
 
   /** Whether every edge has refused or failed. */
@@ -133,13 +155,17 @@ export class Supply {
   /** @type {(mesh: Status) => Status} Call ten times a second. Returns the status of the video, wherever it comes from. */
   steer(mesh) {
     const now = uptime();
+    this.#splicer.tick();
+    const fails = this.#isCutOff(mesh) || mesh.starves || this.#splicer.wasFrozen;
+    if (this.#splicer.playing) this.#firstPictureAt = Math.min(this.#firstPictureAt, now);
     if (mesh.state === "live") this.#meshLiveAt = now;
-    if (mesh.state !== "live" || mesh.playsStreamed || this.#isCutOff(mesh)) this.#meshDownAt = now;
-    if (mesh.connected) this.#meshConnectedAt = now;
+    if (mesh.state !== "live" || mesh.playsStreamed || fails) this.#meshDownAt = now;
+    if (mesh.connected || this.needsDownlink) this.#meshConnectedAt = now;
     // After a fault the viewer goes on at once, but has no picture until a keyframe. An edge has the one before.
-    if (this.isServed ? now - this.#meshDownAt > PROVEN_MS && this.#splicer.meshSuffices : this.#meshDownAt < now && this.#splicer.playing) this.#meshCarries = true;
+    this.#meshCarries ||= now - this.#meshDownAt > (this.isServed ? PROVEN_MS : 0) && this.#splicer.meshSuffices;
     if (this.#meshCarries) this.#prepareReturn(now);
-    if (this.#isCutOff(mesh) || now - this.#meshLiveAt > this.#patienceMs) this.#meshCarries = false;
+    if (fails || now - this.#meshLiveAt > this.#patienceMs) this.#meshCarries = false;
+    this.#steerDelay(mesh);
     if (this.#meshCarries || mesh.state === "refused") this.#stream.close();
     else this.#stream.open(2); // The first edge's death may be what has cut the mesh off.
     this.#steerRung();
@@ -154,9 +180,17 @@ export class Supply {
 
   /** @param {number} now */
   #prepareReturn(now) {
-    while (this.#splicer.cut() !== undefined); // The mesh may go on in another rung than a keyframe that the stream leaves behind.
+    this.#hasHandedOver = true;
+    this.#splicer.leaveToMesh();
     this.#choice.capAt(now, this.#splicer.rung); // The viewer may have chosen its rung for the downlink.
-    if (this.#eventHasEdges || this.trackers.length > 0) this.#peer?.setLeastDelay(STREAM_DELAY_MS);
+  }
+
+  /** @param {Status} mesh */
+  #steerDelay(mesh) {
+    if (!(this.#eventHasEdges ||= this.trackers.length > 0)) return;
+    const leastMs = (this.#splicer.leastDelayMs = mesh.max_upload_kbps === 0 ? DELAY_MS.notSharing : DELAY_MS.sharing);
+    if (this.#hasHandedOver) this.#peer?.setDelay(leastMs, DELAY_MS.most);
+    else this.#peer?.setDelay(0, DELAY_MS.joiningViewer);
   }
 
   /** @param {number} rung */

@@ -13,6 +13,7 @@ using stream::FrameType;
 
 constexpr Duration kNextEdge = 300ms;
 constexpr Duration kSuspect = 600ms;
+constexpr Duration kUnanswered = 2800ms;
 constexpr Duration kDead = 4000ms;
 constexpr Duration kOverdue = 5950ms;
 constexpr Duration kLeastNoVideo = 4000ms;
@@ -70,11 +71,14 @@ void EdgeStream::read(Instant now) {
 
 void EdgeStream::tend(Instant now) {
   bool has_hope = false;
+  const Duration spread = std::max<Duration>(kUnanswered / edges_.size(), kNextEdge);
+  const Duration turn = refused() ? spread : std::min<Duration>(kNextEdge * in_use().size(), spread);
   for (Edge* edge : in_use()) {
     const Connection& each = *edge->connection;
     has_hope =
-        has_hope || (is_useful(now, each) && (now - each.heard < kSuspect || now - each.opened < kNextEdge));
-    if (now - std::max(each.opened, each.heard) > kDead) end(now, *edge);
+        has_hope || (is_useful(now, each) && (now - each.heard < kSuspect || now - each.opened < turn));
+    if (now - std::max(each.opened, each.heard) > (edge->is_heard() || !was_served_ ? kDead : kUnanswered))
+      end(now, *edge);
   }
   if (open_ && !has_hope) connect_next(now);
 }
@@ -116,6 +120,7 @@ bool EdgeStream::handle_message(Instant now, Edge& edge, ByteView message) {
   if (message.size() > 3) handle_frame(now, edge, message.subspan(3));
   edge.connection->heard = now;
   edge.failed = false;
+  was_served_ = true;
   if (is_useful(now, *edge.connection)) keep_only(now, &edge);
   return true;
 }
@@ -172,9 +177,10 @@ void EdgeStream::end(Instant now, Edge& edge) {
   MIXCAST_TRACE("page.stream_failed", {"address", edge.address}, {"refused", edge.connection->retry > 0ms});
   const Duration backoff =
       std::clamp(kLeastRetry * (1 << std::min(edge.failures++, 8)), edge.connection->retry, kMostRetry);
+  const Instant since = edge.is_heard() ? now : edge.connection->opened;
   hang_up(edge);
   edge.failed = true;
-  edge.retry_at = now + random_.between(backoff / 2, backoff * 3 / 2);
+  edge.retry_at = since + random_.between(backoff / 2, backoff * 3 / 2);
   demote(edge);
 }
 

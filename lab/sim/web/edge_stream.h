@@ -107,6 +107,7 @@ class EdgeStream {
   Duration fixed_delay_{};
   Duration no_video_;
   bool open_ = false;
+  bool was_served_ = false;
 };
 
 }  // namespace mixcast::lab::web

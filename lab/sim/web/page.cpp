@@ -14,9 +14,17 @@ constexpr Duration kCutOff = 500ms;
 constexpr Duration kLeastPatience = 1000ms;
 constexpr Duration kPatienceSpread = 4000ms;
 constexpr Duration kLongestSilence = 1100ms;
-constexpr Duration kViewersLeastDelay = 1200ms;
+constexpr Duration kSharersDelay = 1450ms;
+constexpr Duration kPhonesDelay = 2000ms;
+constexpr Duration kMostChosenDelay = 2700ms;
+constexpr Duration kJoiningViewersDelay = 700ms;
+constexpr Duration kStartAge = 2250ms;
+constexpr Duration kResumeAge = 3300ms;
+constexpr Duration kBufferForLoading = 900ms;
+constexpr Duration kNarrowBufferForLoading = 2000ms;
+constexpr Duration kLongestHeadStart = 8000ms;
+constexpr Duration kSlowStart = 400ms;
 constexpr Duration kViewersMostDelay = 5000ms;
-constexpr double kLoadingFlows = 3;
 constexpr Duration kAfterLoading = 500ms;
 constexpr Duration kLongestLoading = 8000ms;
 // Chromium's work: for the page's script and its first picture, and to start the viewer's worker.
@@ -46,7 +54,9 @@ Page::Page(Instant now, const Crypto& crypto, PageConfig config, const Seed& see
       next_tick_(now + kTick),
       speak_by_(now + kNoticeAfter),
       patience_(random_.between(kLeastPatience, kLeastPatience + kPatienceSpread)),
-      mesh_down_(now) {}
+      mesh_down_(now) {
+  splicer_.set_least_delay(least_delay());
+}
 
 void Page::handle_datagram(Instant now, const Datagram& datagram) {
   if (!is_tcp(datagram.bytes)) {
@@ -64,11 +74,11 @@ void Page::read_responses(Instant now) {
 }
 
 void Page::handle_wakeup(Instant now) {
-  if (viewer_) backing_->set_edge_is_lost(tab_->edge_is_lost(now));
+  if (viewer_) backing_->tick(now, tab_->edge_is_lost(now));
   if (viewer_) viewer_->set_backing(backing_->backing(now));
   if (tab_ && now >= tab_->next_wakeup()) tab_->handle_wakeup(now);
   if (stopped_) return;
-  if (now >= splicer_.next_due()) splicer_.advance(now);
+  if (now >= std::min(splicer_.next_due(), next_tick_)) splicer_.advance(now);
   if (now < next_tick_) return;
   next_tick_ = now + kTick;
   client_.tick(now);
@@ -115,6 +125,7 @@ std::optional<ViewerEvent> Page::poll_event() {
 
 std::string Page::query(Instant now) const {
   std::vector<std::string> options{position(now)};
+  options.push_back(fmt::format("age_ms={}", (last_played_ ? kResumeAge : kStartAge) / 1ms));
   if (!config_.viewer.ticket.empty()) options.push_back("ticket=" + config_.viewer.ticket);
   if (!is_cut_off(now) && viewer_->neighbors().size() > 0) options.emplace_back("tracked=1");
   return fmt::format("{}", fmt::join(options, "&"));
@@ -178,10 +189,12 @@ void Page::start_viewer(Instant now) {
   ViewerConfig config = config_.viewer;
   config.trackers.insert(config.trackers.begin(), stream_.trackers().begin(), stream_.trackers().end());
   config.most_delay = kViewersMostDelay;
+  if (narrow_height_ != 0) config.rung.max_height = narrow_height_;
   config.startup = now - clicked_;
   config.held_back = [this](const Address& to) { return tab_->held_back(to); };
   viewer_.emplace(now, crypto_, config, seed_);
   backing_.emplace(*viewer_);
+  backing_->set_delay({0ms, kJoiningViewersDelay});
   tab_ = browser_.open_tab(*viewer_, config.trackers);
 }
 
@@ -192,6 +205,7 @@ void Page::follow_viewer(Instant now) {
     if (std::holds_alternative<Ended>(*event)) has_seen_end_ = true;
     if (std::holds_alternative<Skipped>(*event)) {
       mesh_follows_.reset();
+      splicer_.note_mesh_break();
       mesh_played_ = kLongAgo;
     }
     auto* played = std::get_if<Played>(&*event);
@@ -205,32 +219,49 @@ void Page::follow_viewer(Instant now) {
 
 void Page::steer(Instant now) {
   const bool has_no_head_start = stream_.refused() || now - loaded_ > kMeshAfter;
-  if ((last_played_ || has_no_head_start) && !std::exchange(wants_code_, true)) {
+  if (!wants_code_ && (last_played_ || has_no_head_start) && !needs_downlink(now)) {
+    wants_code_ = true;
     download_ = client_.get(now, config_.site, std::string{kCodePath});
     shares_line_until_ = now + kLongestLoading;
   }
+  if (!last_played_) began_ = now;
   const bool live = now - mesh_played_ <= kLongestSilence;
+  const bool fails = is_cut_off(now) || backing_->starves() || splicer_.was_frozen();
   if (live) mesh_live_ = now;
-  if (!live || backing_->is_played(now) || is_cut_off(now)) mesh_down_ = now;
-  if (stream_.connected() ? now - mesh_down_ > kProven && splicer_.mesh_suffices(now)
-                          : mesh_down_ < now && splicer_.playing(now))
-    mesh_carries_ = true;
-  while (mesh_carries_ && splicer_.cut()) {
+  if (!live || fails || backing_->is_played(now)) mesh_down_ = now;
+  if (!mesh_carries_)
+    mesh_carries_ = now - mesh_down_ > (stream_.connected() ? kProven : 0ms) && splicer_.mesh_suffices(now);
+  if (mesh_carries_) prepare_return(now);
+  if (mesh_carries_ && (fails || now - mesh_live_ > patience_)) {
+    MIXCAST_TRACE("page.mesh_failed", {"starves", backing_->starves()},
+                  {"edge_is_lost", tab_->edge_is_lost(now)});
+    mesh_carries_ = false;
   }
-  if (mesh_carries_) backing_->set_least_delay(kViewersLeastDelay);
-  if (mesh_carries_) choice_.cap_at(now, splicer_.rung());
-  if (is_cut_off(now) || now - mesh_live_ > patience_) mesh_carries_ = false;
   mesh_carries_ ? stream_.close(now) : stream_.open(now, last_played_ ? 2 : 1);
   steer_rung(now);
 }
 
+void Page::prepare_return(Instant now) {
+  if (std::exchange(narrow_height_, 0) != 0) viewer_->wish_for(config_.viewer.rung);
+  splicer_.leave_to_mesh();
+  choice_.cap_at(now, splicer_.rung());
+  backing_->set_delay({least_delay(), kMostChosenDelay});
+}
+
+void Page::measure_downlink(Instant now) {
+  const auto bandwidth = stream_.bandwidth(now);
+  if (!bandwidth || now < shares_line_until_) return;
+  MIXCAST_TRACE("page.downlink_full", {"kbps", *bandwidth});
+  overfills_ = choice_.note_bandwidth(now, stream_.rung(), *bandwidth, splicer_.until_cut(now)) || overfills_;
+  if (!wants_code_ && now - began_ > kSlowStart &&
+      choice_.note_bandwidth(now, stream_.rung(), *bandwidth * 0.5, kMaxDelay)) {
+    if (const auto* rung = choice_.find(choice_.wanted())) narrow_height_ = rung->height;
+  }
+}
+
 void Page::steer_rung(Instant now) {
   if (stream_.rung() == kWholeStream) return;
-  if (const auto bandwidth = stream_.bandwidth(now)) {
-    MIXCAST_TRACE("page.downlink_full", {"kbps", *bandwidth});
-    const Rate whole = *bandwidth * (now < shares_line_until_ ? kLoadingFlows : 1);
-    overfills_ = choice_.note_bandwidth(now, stream_.rung(), whole, splicer_.until_cut(now)) || overfills_;
-  }
+  measure_downlink(now);
   choice_.advance(now, stream_.rung());
   const Rung wanted = choice_.wanted();
   overfills_ = overfills_ && wanted > stream_.rung();
@@ -239,6 +270,15 @@ void Page::steer_rung(Instant now) {
   if (!overfills_ || !cut_at_) return stream_.change_rung(now, choice_.options());
   overfills_ = false;
   stream_.reconnect(now);
+}
+
+Duration Page::least_delay() const {
+  return config_.viewer.max_upload == Rate{} ? kPhonesDelay : kSharersDelay;
+}
+
+bool Page::needs_downlink(Instant now) const {
+  return stream_.connected() && now - loaded_ < kLongestHeadStart &&
+         splicer_.in_hand(now) < (narrow_height_ != 0 ? kNarrowBufferForLoading : kBufferForLoading);
 }
 
 bool Page::is_cut_off(Instant now) const {

@@ -54,8 +54,12 @@ class Page final : public Node, private EdgeStream::Owner {
   void start_viewer(Instant now);
   void follow_viewer(Instant now);
   void steer(Instant now);
+  void prepare_return(Instant now);
+  void measure_downlink(Instant now);
   void steer_rung(Instant now);
   [[nodiscard]] std::string position(Instant now) const;
+  [[nodiscard]] Duration least_delay() const;
+  [[nodiscard]] bool needs_downlink(Instant now) const;
   [[nodiscard]] bool is_cut_off(Instant now) const;
 
   const Crypto& crypto_;
@@ -92,6 +96,8 @@ class Page final : public Node, private EdgeStream::Owner {
   Instant mesh_live_ = kLongAgo;
   Instant mesh_down_;
   bool mesh_carries_ = false;
+  int narrow_height_ = 0;
+  Instant began_;  // Its first picture.
   bool overfills_ = false;
   std::optional<SegmentId> cut_at_;
 };

@@ -14,6 +14,13 @@ constexpr Duration kLongestLead = 1500ms;
 constexpr Duration kMostDelay = 5000ms;
 constexpr Duration kStreamDelay = 1200ms;
 constexpr Duration kFarBehind = 1000ms;
+constexpr Duration kSmallClockStep = 1000ms;
+constexpr Duration kFreeze = 1900ms;
+constexpr Duration kOldestAfterFreeze = 3500ms;
+constexpr Duration kResumingDelay = 2000ms;
+constexpr int kClockSlew = 100;
+constexpr Duration kLate = 2850ms;
+constexpr Duration kOldestWanted = 4300ms;
 constexpr Duration kOldest = 5300ms;
 constexpr Duration kHarmlessDoubt = 500ms;
 constexpr Duration kGapWait = 1000ms;
@@ -29,8 +36,13 @@ constexpr Duration kLadderDelay = 2700ms;
 }  // namespace
 
 void Splicer::from_edge(Instant now, Played played, Duration doubt) {
-  const Instant born = now - played.age;
-  edge_clock_ = played.segment.born.time_since_epoch() - born.time_since_epoch();
+  const Duration clock = played.segment.born.time_since_epoch() - (now - played.age).time_since_epoch();
+  const Duration step = clock - edge_clock_.value_or(clock);
+  const Duration slew = std::min(now - edge_came_, kLongestSilence) / kClockSlew;
+  const bool slews = last_ && std::chrono::abs(step) < kSmallClockStep;
+  edge_clock_ = slews ? clock - step + std::clamp(step, -slew, slew) : clock;
+  const Instant born{played.segment.born.time_since_epoch() - *edge_clock_};
+  doubt += clock - *edge_clock_;
   edge_id_ = played.segment.id;
   edge_came_ = now;
   add(now, {.played = std::move(played),
@@ -44,6 +56,7 @@ void Splicer::from_mesh(Instant now, Played played, std::optional<SegmentId> fol
       edge_clock_ ? Instant{played.segment.born.time_since_epoch() - *edge_clock_} : now - played.age;
   mesh_delay_ = now - born;
   mesh_came_ = now;
+  mesh_id_ = played.segment.id;
   mesh_rung_ = played.rung;
   if (!follows) mesh_began_ = now;
   add(now, {.played = std::move(played), .born = born, .came = now, .from_mesh = true, .follows = follows});
@@ -51,6 +64,8 @@ void Splicer::from_mesh(Instant now, Played played, std::optional<SegmentId> fol
 
 void Splicer::advance(Instant now) {
   next_due_ = kNever;
+  if (now - std::exchange(advanced_, now) > kFreeze && last_ && least() > 0ms)
+    oldest_ = now - kOldestAfterFreeze;
   while (!queue_.empty()) {
     const Queued& first = queue_.begin()->second;
     const bool fits = !last_ || (first.id() > last_->id() &&
@@ -85,22 +100,44 @@ std::optional<SegmentId> Splicer::cut() {
   return id;
 }
 
+void Splicer::leave_to_mesh() {
+  const auto keyframe = std::ranges::find_if(queue_, [&](const auto& each) {
+    return each.second.id() > mesh_id_ && each.second.played.segment.keyframe;
+  });
+  queue_.erase(keyframe, queue_.end());
+}
+
 bool Splicer::playing(Instant now) const { return now - played_at_ < kLongestSilence; }
 
 bool Splicer::mesh_suffices(Instant now) const {
-  return mesh_flows(now) && mesh_rung_ == rung() && mesh_delay_ <= delay_ + kSameMoment;
+  return mesh_flows(now) && playing(now) && wanted(now) && last_in_row().played.rung == mesh_rung_ &&
+         last_in_row().id() >= mesh_id_ && mesh_delay_ <= delay_ + kSameMoment;
 }
 
 std::optional<std::pair<SegmentId, Rung>> Splicer::wanted(Instant now) const {
   if (!last_) return std::nullopt;
+  const Queued& newest = last_in_row();
+  return newest.born >= oldest_ && now - newest.born < (fixed_delay_ > 0ms ? kOldest : kOldestWanted)
+             ? std::optional{std::pair{newest.id() + 1, newest.played.rung}}
+             : std::nullopt;
+}
+
+const Splicer::Queued& Splicer::last_in_row() const {
   const Queued* newest = &*last_;
   for (const auto& [key, next] : queue_) {
-    if (next.id() == newest->id() + 1 &&
+    if ((next.id() == newest->id() + 1 || next.follows == newest->id()) &&
         (next.played.segment.keyframe || next.played.rung == newest->played.rung))
       newest = &next;
   }
-  return now - newest->born < kOldest ? std::optional{std::pair{newest->id() + 1, newest->played.rung}}
-                                      : std::nullopt;
+  return *newest;
+}
+
+void Splicer::hurry(Instant now) {
+  const Duration aim = target(now);
+  const bool is_late = delay_ > kLate && aim < kLate;
+  if (!is_late && (now - began_ >= kHurry || delay_ <= aim + kFarBehind)) return;
+  const Duration needed = now - last_in_row().born + kHurryCushion;
+  if (needed < (is_late ? kLadderDelay : aim)) delay_ = std::max(aim, needed);
 }
 
 void Splicer::add(Instant now, Queued segment) {
@@ -108,7 +145,9 @@ void Splicer::add(Instant now, Queued segment) {
   if (last_ && segment.born - last_->born > kOldest) last_.reset();
   if (last_ && id <= last_->id()) return;
   const bool from_edge = !segment.from_mesh;
-  if (!queue_.contains({id, from_edge})) queue_[{id, from_edge}] = std::move(segment);
+  const auto twin = queue_.find({id, from_edge});
+  if (twin == queue_.end() || twin->second.played.rung != segment.played.rung)
+    queue_[{id, from_edge}] = std::move(segment);
   const auto mesh = queue_.find({id, false});
   const auto edge = queue_.find({id, true});
   if (mesh != queue_.end() && edge != queue_.end() && mesh->second.played.rung == edge->second.played.rung)
@@ -123,7 +162,8 @@ Duration Splicer::target(Instant now) const {
                        : rung() != kWholeStream ? kLadderDelay
                                                 : kStreamDelay;
   const Duration mesh = mesh_delay_ + (mesh_rung_ == rung() ? 0ms : kOtherRungLead);
-  return std::min(mesh_flows(now) ? mesh : own, kMostDelay);
+  const bool meets_mesh = mesh_flows(now) && (mesh < kLate || fixed_delay_ > 0ms || least_delay_ == 0ms);
+  return std::clamp(meets_mesh ? mesh : own, least(), kMostDelay);
 }
 
 bool Splicer::goes_on(const Queued& next) const {
@@ -132,23 +172,24 @@ bool Splicer::goes_on(const Queued& next) const {
 
 // The player drops what is too old, wherever it comes from.
 bool Splicer::is_playable(Instant now, const Queued& next) const {
-  if (now - next.born > (next.from_mesh ? kMaxDelay : kOldest - next.excess_doubt)) return false;
+  if (next.born < oldest_ || now - next.born > (next.from_mesh ? kMaxDelay : kOldest - next.excess_doubt))
+    return false;
   return next.from_mesh || goes_on(next) ||
          (next.played.segment.keyframe && (!last_ || next.born > last_->born));
 }
 
 Instant Splicer::due_at(Instant now, const Queued& next) {
-  if (next.from_mesh && !goes_on(next))
-    return last_ && edge_id_ < next.id() ? std::min(next.came, edge_came_) + kGapWait : now;
+  if (next.from_mesh && !goes_on(next)) {
+    const Instant filled = last_ && edge_id_ < next.id() ? std::min(next.came, edge_came_) + kGapWait : now;
+    return least() > 0ms && played_at_ != kLongAgo ? std::max(filled, next.born + kResumingDelay) : filled;
+  }
   if (next.from_mesh && following_) return now;
   const bool lacks_cushion =
       (next.played.rung != kWholeStream || next.played.segment.size > kLargeKeyframeBytes) &&
       queue_.rbegin()->second.born - next.born < kStartCushion;
   const Instant cushioned = lacks_cushion ? next.came + kLongestCushionWait : now;
   if (!last_) return std::max(next.born + std::min(fixed_delay_, kMostDelay) - kLongestLead, cushioned);
-  if (now - began_ < kHurry && delay_ > target(now) + kFarBehind &&
-      now - queue_.rbegin()->second.born + kHurryCushion < target(now))
-    delay_ = target(now);
+  hurry(now);
   const Instant due = next.born + delay_ - (next.from_mesh ? kSameMoment : 0ms);
   const bool leaves_mesh = last_->from_mesh && !next.from_mesh && next.played.rung != rung();
   return leaves_mesh ? std::max(due, mesh_came_ + kMeshPause) : due;
@@ -158,7 +199,7 @@ void Splicer::play(Instant now, Queued segment) {
   const Duration length = last_ ? std::clamp<Duration>(segment.born - last_->born, 0ms, 1s) : 0ms;
   const Duration glide = from_ms(kStretch * to_ms(length));
   const bool has_met = now - segment.came < kSameMoment && now - mesh_began_ > kHurry;
-  const bool follows = segment.from_mesh && (following_ || has_met || !goes_on(segment));
+  const bool follows = segment.from_mesh && least() == 0ms && (following_ || has_met || !goes_on(segment));
   segment.played.age = now - segment.born;
   segment.played.latest = now;
   if (std::exchange(following_, follows) != follows || !goes_on(segment) || segment.played.rung != rung() ||
@@ -167,7 +208,7 @@ void Splicer::play(Instant now, Queued segment) {
                   {"rung", segment.played.rung}, {"following", follows}, {"goes_on", goes_on(segment)},
                   {"age_ms", segment.played.age});
   const Duration delay =
-      follows || !last_ ? segment.played.age : std::max(delay_, segment.came - segment.born);
+      follows || !goes_on(segment) ? segment.played.age : std::max(delay_, segment.came - segment.born);
   delay_ =
       std::min(delay + std::clamp(target(now) - delay, -glide, glide), kMostDelay - segment.excess_doubt);
   if (!playing(now)) began_ = now;

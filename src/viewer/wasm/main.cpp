@@ -22,7 +22,7 @@ FROM_WORKER(fetch) void worker_fetch(int request, const char* path, std::size_t 
 FROM_WORKER(video) void worker_video(int stream, const std::uint8_t* media, std::size_t size);
 FROM_WORKER(videoEnd) void worker_video_end(int stream);
 FROM_WORKER(status)
-void worker_status(const char* json, std::size_t size, bool plays_streamed, bool edge_is_lost);
+void worker_status(const char* json, std::size_t size, bool plays_streamed, bool edge_is_lost, bool starves);
 FROM_WORKER(event) void worker_event(const char* json, std::size_t size);
 
 // There is one thread, and it never exits.
@@ -120,7 +120,7 @@ class Peer {
   }
 
   void handle_whole(Rung rung, ByteView whole) { stream_.take(read_clock(), rung, whole); }
-  void set_least_delay(Duration least) { stream_.set_least_delay(least); }
+  void set_delay(DelayRange delay) { stream_.set_delay(delay); }
   void handle_answer(int request, ByteView body) { net_->handle_answer(read_clock(), request, body); }
 
   // Returns how long it can wait for the next turn, or nothing once the viewer has finished.
@@ -165,10 +165,10 @@ class Peer {
   void tend(Instant now) {
     next_tend_ = now + kTendInterval;
     switchboard_.tick(now);
-    const bool was_lost = edge_.is_lost(now);
+    const bool needed_stream = needs_stream(now);
     edge_.tick(now, viewer_, switchboard_);
-    stream_.set_edge_is_lost(edge_.is_lost(now));
-    if (edge_.is_lost(now) && !was_lost) next_status_ = now;
+    stream_.tick(now, edge_.is_lost(now));
+    if (needs_stream(now) && !needed_stream) next_status_ = now;
     showing_.set_ladder(viewer_.trackers().level().ladder);
     viewer_.set_reaches_browsers(switchboard_.reaches_browsers());
     if (now >= next_stats_) {
@@ -182,10 +182,13 @@ class Peer {
     if (now >= next_status_) tell_status(now);
   }
 
+  [[nodiscard]] bool needs_stream(Instant now) const { return edge_.is_lost(now) || stream_.starves(); }
+
   void tell_status(Instant now) {
     next_status_ = now + kStatusInterval;
     const std::string status = showing_.status_json(now);
-    worker_status(status.data(), status.size(), stream_.is_played(now), edge_.is_lost(now));
+    worker_status(status.data(), status.size(), stream_.is_played(now), edge_.is_lost(now),
+                  stream_.starves());
   }
 
   Viewer viewer_;
@@ -253,7 +256,9 @@ TO_WORKER(handleAnswer) void handle_answer(std::size_t size, int request) {
 TO_WORKER(handleWhole) void handle_whole(std::size_t size, Rung rung) {
   peer->handle_whole(rung, ByteView{input}.first(size));
 }
-TO_WORKER(setLeastDelay) void set_least_delay(double ms) { peer->set_least_delay(from_ms(ms)); }
+TO_WORKER(setDelay) void set_delay(double least_ms, double most_ms) {
+  peer->set_delay({from_ms(least_ms), from_ms(most_ms)});
+}
 TO_WORKER(handleOffer) void handle_offer(std::size_t size, int id) {
   peer->switchboard().handle_offer(read_clock(), ConnectionId{id}, input_text(size));
 }

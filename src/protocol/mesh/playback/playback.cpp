@@ -35,6 +35,8 @@ constexpr Duration kSettling = 2s;
 // Hurrying is a glitch then, so it is worth it only from this far behind the target, or from further
 // back than it would be after a fault of its own.
 constexpr Duration kFarBehind = 1s;
+// Further behind than this, a picture is no longer live, and a jump is better than a long glide.
+constexpr Duration kLate = 2900ms;
 constexpr Duration kLongestSilence = 3600ms;
 // Promise 3 allows 15 s until the first picture. From this on, none of that goes to waiting by choice.
 constexpr Duration kLateStart = 10s;
@@ -86,8 +88,8 @@ void Playback::play_from(Instant now, SegmentId id, bool hurry) {
   last_born_ = store_->find(id)->body()->born();
   // The delay can grow only slowly, so it does not begin far below what it will need.
   const Duration guess = std::min(jitter_buffer_.neighbors_peak(), kLongestGuess);
-  const Duration least =
-      event_delay_ ? deadline() - kLongestLead : std::max(guess, safe_delay(jitter_buffer_));
+  const Duration least = event_delay_ ? deadline() - kLongestLead
+                                      : std::min(std::max(guess, safe_delay(jitter_buffer_)), range_.most);
   delay_ = std::min(std::max(now - store_->find(id)->born(), least), deadline());
   MIXCAST_TRACE("play.began", {"segment", id}, {"age_ms", delay_}, {"target_ms", target()});
   began_ = hurry ? now : now - kHurry;
@@ -248,7 +250,7 @@ Duration Playback::due_age(const HeldSegment& next) const {
 // Whether it moved on.
 bool Playback::step(Instant now, EventTime clock) {
   if (next_store_ != nullptr && playing_) try_to_switch(now, clock);
-  if (hurries(now)) hurry(now);
+  if (hurries(now) || (delay_ > kLate && target() < kLate)) hurry(now);
   const HeldSegment* segment = playing_ ? next_verified() : store_->find(store_->holdings().newest);
   if (segment == nullptr || !segment->body()) return false;
   const SegmentId id = segment->header().id;

@@ -1,0 +1,89 @@
+// How the page keeps its buffer in an event with edges, on virtual time.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { Supply } from "../../web/stream/supply.js";
+import { clock, FRAME_MS, World } from "./stream_world.mjs";
+
+const story = (name, tell) => test(name, (context) => tell(new World(context)));
+const gapsIn = (played) => played.slice(1).map(({ atMs }, i) => atMs - played[i].atMs);
+
+function assertSmooth({ played, breaks, now }) {
+  const gaps = gapsIn(played);
+  assert.deepEqual([breaks, played.at(-1).id - played[0].id], [0, gaps.length]);
+  assert.ok(Math.max(...gaps, now - played.at(-1).atMs) <= FRAME_MS + 20 && Math.min(...gaps) >= FRAME_MS - 20, `gaps of ${Math.min(...gaps)} to ${Math.max(...gaps)} ms`);
+}
+
+// Promise 3 owes every segment that is born after a fault, and the page is to be live again within 4 s.
+async function assertResumes(world) {
+  const first = Math.ceil(world.now / FRAME_MS);
+  await world.run(4000);
+  const due = world.played.filter(({ id }) => id >= first);
+  assert.deepEqual(due.map(({ id }) => id), due.map((_, i) => first + i));
+  assert.ok(due.at(-1).ageMs < 2900, `${due.at(-1).ageMs} ms behind`);
+}
+
+async function joinMesh(world, status = {}) {
+  const { step } = world.viewer;
+  world.viewer.step = (now) => (step.call(world.viewer, now), Object.assign(world.viewer.status, status));
+  world.open("ab", "edge=a");
+  await world.run(1000);
+  world.viewer.playAt(400);
+  await world.run(1500);
+}
+
+for (const [kbps, delayMs] of [[null, 1450], [0, 2000]]) {
+  story(`a page with an upload limit of ${kbps} lets the edge go at once, and settles ${delayMs} ms behind`, async (world) => {
+    await joinMesh(world, { max_upload_kbps: kbps });
+    assert.equal(world.edges.a.streams.size, 0);
+    await world.run(10_000);
+    assertSmooth(world);
+    assert.ok(world.played[0].ageMs > 1250 && Math.abs(world.played.at(-1).ageMs - delayMs) < 30);
+  });
+}
+
+story("an edge fills the gap when the viewer starves", async (world) => {
+  const status = {};
+  await joinMesh(world, status);
+  Object.assign(status, { starves: true, unheardMs: 0 });
+  world.viewer.playAt(null);
+  await world.run(5000);
+  assertSmooth(world);
+});
+
+for (const cutMs of [3500, 6300, 9700, 14_100]) {
+  story(`after a cut of ${cutMs} ms nothing that was born since is missed`, async (world) => {
+    await joinMesh(world);
+    world.viewer.playAt(null);
+    world.edges.a.state = world.edges.b.state = "silent";
+    await world.run(cutMs);
+    world.edges.a.state = world.edges.b.state = "up";
+    await assertResumes(world);
+  });
+}
+
+story("after a freeze the page plays nothing stale, and misses nothing that was born since", async (world) => {
+  await joinMesh(world);
+  world.now += 3700;
+  world.viewer.playAt(null);
+  await assertResumes(world);
+  assert.ok(world.played.every(({ ageMs }) => ageMs < 3700));
+});
+
+story("a better estimate of the edge's clock does not make the picture jump", async (world) => {
+  world.open("a", "edge=a");
+  await world.run(500);
+  world.edges.a.send(clock(world.now + 400));
+  await world.run(5000);
+  assertSmooth(world);
+});
+
+story("the viewer's files wait until the page has a buffer", async (world) => {
+  const { answer } = world.edges.a;
+  world.edges.a.answer = (url, signal) => (url.searchParams.delete("age_ms"), answer.call(world.edges.a, url, signal));
+  const supply = (world.supply = new Supply({ id: "00", channel: [], options: new URLSearchParams("edge=a") }, ["https://a"], () => {}));
+  await world.run(2000);
+  assert.deepEqual([supply.needsDownlink, world.status.state], [true, "live"]);
+  await world.run(4500);
+  assert.deepEqual([supply.needsDownlink, supply.isConfined], [false, false]);
+});
