@@ -21,6 +21,8 @@ constexpr Duration kLadderPeriod = 2s;
 // If an encoder's rate rises, streams beside an origin's mesh may outgrow their share by this. Then the
 // newest goes.
 constexpr double kMostGrowth = 1.5;
+// A keyframe is this much older when it is played, and must not be behind an event's fixed delay then.
+constexpr Duration kSendingAStart = 800ms;
 constexpr Duration kRetry = 1s;
 // For which a seat outlasts its stream, or a request that has to be repeated.
 constexpr Duration kSeatGrace = 3s;
@@ -150,7 +152,8 @@ tl::expected<StreamSite::Client, http::Response> StreamSite::read_request(
   const auto from = number_in(option_in(request.query, "from="));
   const auto first = from ? from : number_in(option_in(request.query, "switch="));
   const auto age_ms = number_in(option_in(request.query, "age_ms="));
-  const Duration age = age_ms ? std::min(*age_ms, kMaxDelay / 1ms) * 1ms : Duration::min();
+  const Duration oldest = event_->beacon.beacon.delay.value_or(kMaxDelay) - kSendingAStart;
+  const Duration age = age_ms ? std::min(*age_ms, oldest / 1ms) * 1ms : Duration::min();
   stream::Cursor cursor{windows_[rung].start(event_->time(now), age)};
   if (first && windows_[rung].reaches_back_to(*first)) {
     const bool same_rung = from && (rung == kWholeStream || !wish->name.empty());
