@@ -21,7 +21,7 @@ class Electing : public ::testing::Test {
     Address address;
     Partners partners;
     Election election;
-    Fitness fitness{.has_room = true, .caught_up = true, .has_clock = true, .gets_copies = true};
+    Fitness fitness{.has_room = true, .caught_up = true, .gets_copies = true, .has_clock = true};
     Registrar registrar;
     std::optional<Takeover> takeover;
     bool running = true;

@@ -1,15 +1,10 @@
 #pragma once
 
 #include "origin/failover/copier.h"
+#include "origin/failover/fitness.h"
 #include "origin/failover/partners.h"
 
 namespace mixcast::standby {
-
-// The births between which a member has had input without a break, and still has it in its reserve.
-struct Cover {
-  EventTime from;
-  EventTime to;
-};
 
 // Judges a member's archive against what others are known to have published: by their heartbeats, their
 // offers of copies, and the record in etcd, which outlasts them.

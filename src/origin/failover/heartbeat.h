@@ -86,6 +86,7 @@ struct State {
   // Whether it could take over now, and lose no frame.
   [[nodiscard]] bool ready() const { return role == Role::kStandby && flaw == Flaw::kNone; }
   [[nodiscard]] bool acts() const { return role == Role::kActing || role == Role::kElected; }
+  [[nodiscard]] bool owns(Term any) const { return Rank{rank, servers}.owns(any); }
   bool operator==(const State&) const = default;
 };
 

@@ -46,41 +46,11 @@ std::optional<Transmit> Member::poll_transmit(Instant now, ByteSpan buffer) {
   return heartbeat ? heartbeat : detour_.poll_transmit(buffer);
 }
 
-void Member::advance(Instant now, const Health& health) {
+void Member::advance(Instant now, const Fitness& health) {
   if (const Request request = partners_.take_request(); request != Request::kNone)
     election_.ask(request, now + kRequestLife);
   completeness_.advance(now, registrar_.record(), partners_.all(), copier_, health.cover, health.witnessed);
-  const Duration span = health.cover.to - health.cover.from;
-  const Progress stored = copier_.shelf().stored();
-  const Term next_term = election_.next_term();
-  const bool is_noted =
-      seals_.is_prepared(next_term) || (copier_.has_unstored_notes() && !copier_.awaits_note(now));
-  election_.advance(now, registrar_, partners_.all(),
-                    {.has_room = copier_.can_store(),
-                     .caught_up = completeness_.caught_up(),
-                     .has_clock = health.has_clock,
-                     .gets_copies = gets_copies(now),
-                     .reached_audience = health.reached_audience,
-                     .last_input = health.last_input,
-                     .input_ended = health.input_ended,
-                     .is_spent = health.is_spent,
-                     .input_span = span,
-                     .input_is_seamless = span > 0s && health.cover.from <= stored.born,
-                     .highest_term = std::max(health.highest_term, copier_.shelf().stored_term()),
-                     .stored = stored,
-                     .inside_event = copier_.shelf().inside_event(),
-                     .disk_hangs = health.disk_hangs,
-                     .wants_end = wants_end_,
-                     .end_is_ordered = end_is_ordered_,
-                     .reached_viewers = health.reached_viewers,
-                     .lost_viewers = health.lost_viewers,
-                     .has_viewers_elsewhere = health.has_viewers_elsewhere,
-                     .has_finished = health.has_finished,
-                     .noted_term = is_noted ? next_term : 0,
-                     .gate = health.gate,
-                     .known = {std::max(known().number, stored.number), std::max(known().born, stored.born)},
-                     .last_end = std::max(copier_.shelf().notes().last_end(), last_end_),
-                     .clock = health.clock.value_or(EventTime{})});
+  election_.advance(now, registrar_, partners_.all(), complete(now, health));
   remember_words();
   hear_of_end(now);
   note_terms(now, health.clock);
@@ -96,9 +66,28 @@ void Member::advance(Instant now, const Health& health) {
   partners_.set_state(told);
 }
 
+Fitness Member::complete(Instant now, Fitness fitness) const {
+  const Shelf& shelf = copier_.shelf();
+  fitness.has_room = copier_.can_store();
+  fitness.caught_up = completeness_.caught_up();
+  fitness.gets_copies = gets_copies(now);
+  fitness.known = fitness.stored = shelf.stored();
+  fitness.known.add({known().number, known().born});
+  fitness.last_end = std::max(shelf.notes().last_end(), last_end_);
+  fitness.inside_event = shelf.inside_event();
+  fitness.wants_end = wants_end_;
+  fitness.end_is_ordered = end_is_ordered_;
+  const Term next = election_.next_term();
+  const bool is_noted =
+      seals_.is_prepared(next) || (copier_.has_unstored_notes() && !copier_.awaits_note(now));
+  fitness.noted_term = is_noted ? next : 0;
+  fitness.highest_term = std::max(fitness.highest_term, shelf.stored_term());
+  return fitness;
+}
+
 // Only the organizer closes an input that may go on.
 void Member::hear_of_end(Instant now) {
-  if (election_.end_is_in_etcd() && !wants_end_) {
+  if (election_.end().is_in_etcd() && !wants_end_) {
     wants_end_ = true;
     end_is_ordered_ = !registrar_.record().by_input;
   }
@@ -115,8 +104,7 @@ void Member::hear_of_end(Instant now) {
 // Our input is the next event's, so it does not show how far the others' went.
 void Member::note_owed_end(const OwedEnd& end, const std::set<Term>& open) {
   for (const Term term : open) {
-    if (!Rank{state().rank, state().servers}.owns(term))
-      copier_.note_term({NoteKind::kAhead, end.last, term});
+    if (!state().owns(term)) copier_.note_term({NoteKind::kAhead, end.last, term});
   }
   if (end.time != EventTime{}) copier_.note_term({NoteKind::kTime, end.time.time_since_epoch() / 1ms});
   copier_.note_end(last_owed_ = end.last, end.time, end.event);
@@ -192,12 +180,9 @@ bool Member::partner_has_input(Instant since) const {
 }
 
 Instant Member::last_heard_owner(Instant now, Term term) const {
-  const auto owns = [&](const State& each) {
-    return Rank{each.rank, static_cast<Term>(partners_.all().size() + 1)}.owns(term);
-  };
-  Instant heard = owns(state()) ? now : kLongAgo;
+  Instant heard = state().owns(term) ? now : kLongAgo;
   for (const Partner& each : partners_.all()) {
-    if (owns(each.state)) heard = std::max(heard, each.alive(now) ? now : each.answered);
+    if (each.state.owns(term)) heard = std::max(heard, each.alive(now) ? now : each.answered);
   }
   return heard;
 }
@@ -219,7 +204,7 @@ const State* Member::last_word_of_holder(Term term) const {
   if (const auto holder = holders_.find(term); holder != holders_.end()) return &holder->second.state;
   // Another process can only add to a doubt.
   const auto owner = std::ranges::find_if(partners_.all(), [&](const Partner& each) {
-    return each.state.has_input && !each.state.wants_end && Rank{each.state.rank, state().servers}.owns(term);
+    return each.state.has_input && !each.state.wants_end && each.state.owns(term);
   });
   return owner != partners_.all().end() ? &owner->state : nullptr;
 }

@@ -22,29 +22,6 @@ struct MemberConfig {
   Term stored_term = 0;  // As in Shelf.
 };
 
-// What a member is told of the origin that it belongs to. Fitness explains the fields.
-struct Health {
-  bool has_clock = false;
-  Instant reached_audience = kLongAgo;
-  Instant last_input = kLongAgo;
-  bool input_ended = false;
-  bool is_spent = false;
-  Term highest_term = 0;
-  Cover cover;
-  bool disk_hangs = false;
-  Instant reached_viewers = kLongAgo;
-  bool lost_viewers = false;
-  bool has_viewers_elsewhere = false;
-  std::optional<EventTime> clock;
-  bool has_finished = false;
-  SegmentId witnessed = 0;  // As in Completeness.
-  // As in State.
-  Match match = Match::kNone;
-  bool may_trail = false;
-  std::uint64_t gate = 0;
-  Term numbered_in = 0;
-};
-
 // One of an event's origins, in its dealings with the others, with etcd and with its disk. It only connects
 // the parts. After handle(), call advance(), and then poll() until it is empty.
 class Member {
@@ -52,7 +29,7 @@ class Member {
   Member(Instant now, const MemberConfig& config, MemberId self);
 
   void handle(Instant now, Input input);
-  void advance(Instant now, const Health& health);
+  void advance(Instant now, const Fitness& health);
   [[nodiscard]] std::optional<Output> poll(Instant now);
   // Those for which is_heartbeat() holds.
   void handle_datagram(Instant now, const Datagram& datagram);
@@ -105,6 +82,7 @@ class Member {
   [[nodiscard]] Copier& copier() { return copier_; }
 
  private:
+  [[nodiscard]] Fitness complete(Instant now, Fitness fitness) const;
   void remember_words();
   void hear_of_end(Instant now);
   void note_terms(Instant now, std::optional<EventTime> clock);

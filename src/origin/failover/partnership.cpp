@@ -5,36 +5,15 @@
 namespace mixcast {
 namespace {
 
-using standby::Match;
+using standby::kEndWait;
+using standby::kInputBreak;
 using standby::Role;
 using standby::State;
 using Splice = standby::Reserve::Splice;
 
 constexpr Duration kTick = 10ms;
-// Input that pauses for this long may have lost frames that a partner got.
-constexpr Duration kInputBreak = 1s;
-// A standby that has no tie by then has another encoder or a still picture, and is as ready as it can be.
-constexpr Duration kTieWait = 5s;
 // For the copy of the predecessor's last segment.
 constexpr Duration kCopyWait = 300ms;
-// A predecessor may have pushed for this long after its last sign of life, or have dated its frames this much
-// earlier. What viewers may have had from it is only for the archive.
-constexpr Duration kOverlap = 250ms;
-// The roots take some round trips to come, and what waits for them holds up the live segments.
-constexpr Duration kLongestBacklog = 100ms;
-// After a gap this long, as when no server was fit, to wait for the next keyframe would be worse than that.
-constexpr Duration kLongGap = 2s;
-// Viewers wait no longer for a keyframe after an exact splice. They have the last one, and go on from there.
-constexpr Duration kKeyframeWait = 1250ms;
-// A predecessor that has failed may not have finished pushing so much. Viewers cannot go on without it, so it
-// is published again, and those who have it skip it.
-constexpr Duration kLastPush = 200ms;
-// Promise 3 allows a takeover 3 s without a picture.
-constexpr Duration kLongestPause = 2500ms;
-// Promise 2, less what the clocks may be off.
-constexpr Duration kOldestPlayed = 5800ms;
-// Few viewers that choose their own delay stay further behind.
-constexpr Duration kUsualDelay = 3s;
 // Roots that have let go of their orders take this long to come back. A lane without one would leave the
 // first segments short for everybody.
 constexpr Duration kRootWait = 1500ms;
@@ -50,10 +29,7 @@ constexpr Duration kFailing = 1s;
 // After that, its neighbors are taken to have gone home.
 constexpr Duration kMourning = 10s;
 constexpr Duration kRequestLife = 3s;
-constexpr Duration kEndWait = 3s;
 constexpr Duration kLongestStay = 10s;  // After the end, for the copies.
-// For etcd or a partner to come back, once the input has ended. What was read is on disk meanwhile.
-constexpr Duration kEndPatience = 1min;
 // After that, the organizer is told why an origin whose input has ended does not end the event.
 constexpr Duration kUsualRelief = 15s;
 
@@ -77,18 +53,8 @@ std::optional<Transmit> Partnership::poll_transmit(Instant now, ByteSpan buffer)
 }
 
 void Partnership::add_cut(Instant now, Cut cut) {
-  const Instant before = std::exchange(last_birth_, cut.born);
-  const bool paused = before != kLongAgo && last_birth_ - before > kInputBreak;
-  // Lines lose packets all the time. That matters only where a predecessor may have published them.
-  const bool skips_frames = reserve_.add(std::move(cut), !spliced_ || now - elected_ < kMostSkew, spliced_);
-  // Encoders skip frames by themselves, so that costs no server its fitness.
-  if (paused) resumed_ = last_birth_;
-  if (paused || skips_frames) {
-    breaks_.erase(breaks_.begin(), breaks_.lower_bound(reserve_.oldest_birth()));
-    breaks_.insert(last_birth_);
-  }
+  feed_.add(std::move(cut), now - elected_);
   health_.last_input = now;
-  may_splice_ = true;
 }
 
 void Partnership::note_viewer_reached(Instant sent) {
@@ -111,7 +77,7 @@ void Partnership::advance(Instant now, bool stored) {
     thawed_ = kNever;
   // After a freeze the roots have gone, and a successor may be on its way. The backlog is only for the
   // archive.
-  if (now - std::exchange(advanced_, now) > 2 * standby::kSilence && spliced_)
+  if (now - std::exchange(advanced_, now) > 2 * standby::kSilence && feed_.is_spliced())
     origin_.start_afresh(now, now + kRootWait);
   take_copies(now);
   if (!health_.input_ended) was_silent_ = now - health_.last_input > kInputBreak;
@@ -131,12 +97,16 @@ void Partnership::advance(Instant now, bool stored) {
   }
   if (acting() && !appointed_) begin_term(now);
   acting() && appointed_ ? heed_witnesses() : keep_witnesses_word(now);
-  if (acting() && !spliced_ && origin_.ready() && std::exchange(may_splice_, false)) splice(now);
+  if (acting() && origin_.ready() && feed_.splice(now, *takeover_) == Splice::kOtherEncoder)
+    news_.emplace_back("this server's input is another encoder's, so the stream goes on at a keyframe");
   if (acting() && appointed_ && origin_.ready()) keep_numbers_safe(now);
   if (member_.end_is_ordered()) end_ordered_ = std::min(end_ordered_, now);
   if (health_.has_finished || (has_published_all && member_.wants_end())) note_terms_ahead();
   if (member_.state().role == Role::kDeposed) step_down(now, stored);
-  watch_for_end(now);
+  departure_.advance(now, feed_.last_birth() != kLongAgo, health_.input_ended);
+  // Where the show has gone on after our input, the end of that is not the event's.
+  if (member_.state().role == Role::kStandby)
+    health_.is_spent = health_.input_ended && (feed_.is_outrun(now) || departure_.saw_end());
 }
 
 void Partnership::await_relief(Instant now) {
@@ -148,9 +118,8 @@ void Partnership::await_relief(Instant now) {
 
 void Partnership::take_copies(Instant now) {
   for (const Segment& copy : member_.copier().take_arrivals()) {
-    if (reserve_.note_published(copy)) origin_.follow(now, copy);
+    feed_.note_copy(now, copy);
     if (renew_at_ != kNever) successors_.emplace(copy.id, copy);
-    may_splice_ = true;
   }
   for (const auto& [id, dealing, piece_note] : member_.copier().take_dealt()) {
     origin_.handle_piece_note(now, piece_note);
@@ -179,22 +148,9 @@ void Partnership::examine(Instant now) {
   health_.lost_viewers = fell_silent_ != kNever && now - fell_silent_ < kMourning && silence > kFailing;
   const auto audience = announcer.audience(now);
   health_.has_viewers_elsewhere = !has_tracker_ && audience && audience->viewers > 0;
-  const auto is_unheard = [](const State& each) {
-    return each.acts() &&
-           (each.flaw == standby::Flaw::kLostViewers || each.flaw == standby::Flaw::kOutOfReach);
-  };
-  if (member_.find(now, is_unheard) != nullptr) partner_unheard_ = now;
   health_.disk_hangs = storing_since_ < now - kFailing;
   if (has_cut()) health_.last_input = now;
-  if (!clock || last_birth_ == kLongAgo) return;
-  if (!acting()) reserve_.keep_tie(clock->time_since_epoch() - now.time_since_epoch());
-  const Instant unbroken_since = std::max(reserve_.oldest_birth(), resumed_);
-  const bool is_new = now - unbroken_since < kTieWait && now - last_birth_ < kInputBreak;
-  health_.match = acting()             ? Match::kNone
-                  : reserve_.is_tied() ? Match::kTied
-                  : is_new             ? Match::kSeeking
-                                       : Match::kNone;
-  health_.cover = {*clock - (now - unbroken_since), *clock - (now - last_birth_)};
+  feed_.examine(now, health_);
 }
 
 // A replaced origin goes on if it has leave, or is ordered to, which nobody else can know. While our stream
@@ -207,11 +163,9 @@ bool Partnership::may_trail(Instant now) {
     return (last && (*last == 0 || contains(shelf.held(), *last))) ||
            (over && shelf.stored().born > EventTime{*over * 1ms} + kMostSkew);
   });
-  const bool is_live =
-      lateness_ && *lateness_ <= kInputBreak && now - std::min(last_stored_, last_birth_) <= kInputBreak;
   // An empty disk and a wiped etcd look like a first start, but not to a partner.
   const bool may_be_blind = appointed_ && takeover_->replaced == 0 && !member_.has_heard_all_since(elected_);
-  return !appointed_ || may_be_blind || (!replaced_.empty() && !is_live);
+  return !appointed_ || may_be_blind || (!replaced_.empty() && !feed_.is_live(now));
 }
 
 // Whether the end may leave our stream short of a replaced origin's: because End cuts off an input that is
@@ -221,12 +175,11 @@ bool Partnership::ends_short_of(Term term) {
   const State* theirs = member_.last_word_of_holder(term);
   if (theirs != nullptr && theirs->wants_end) return false;
   if (!member_.end_is_ordered() && !was_silent_) return false;
-  if (member_.end_is_ordered() && end_ordered_ - last_birth_ <= kInputBreak)
-    return !spliced_ || lateness_ > kInputBreak;
+  if (member_.end_is_ordered() && end_ordered_ - feed_.last_birth() <= kInputBreak) return feed_.is_late();
   const Instant heard = std::min(member_.last_heard_owner(advanced_, term), takeover_->predecessor_heard);
-  if (theirs != nullptr) return theirs->has_input && last_birth_ < heard + kInputBreak;
-  const bool is_ours = standby::Rank{member_.state().rank, member_.state().servers}.owns(term);
-  return !is_ours && last_birth_ == kLongAgo && member_.copier().shelf().inside_event();
+  if (theirs != nullptr) return theirs->has_input && feed_.last_birth() < heard + kInputBreak;
+  return !member_.state().owns(term) && feed_.last_birth() == kLongAgo &&
+         member_.copier().shelf().inside_event();
 }
 
 // An end stands in for our vouch, so what may_trail() doubts must be on disk before it.
@@ -241,8 +194,7 @@ void Partnership::note_terms_ahead() {
 
 // Numbers may go on without a gap only if the stream can too.
 void Partnership::begin_term(Instant now) {
-  const Segment* last = reserve_.last_published();
-  const bool complete = last != nullptr && takeover_->after == last->id;
+  const bool complete = takeover_->after == feed_.last_published();
   if (takeover_->after && !complete && now - elected_ < kCopyWait) return;
   if (!complete) takeover_->after.reset();
   if (!complete && takeover_->replaced != 0 && !takeover_->accounted) {
@@ -259,10 +211,10 @@ void Partnership::begin_term(Instant now) {
     member_.note_owed_end(*takeover_->owed_end, replaced_);
     awaits_notes_ = true;
   }
-  lateness_.reset();
-  origin_.appoint(now, {takeover_->term, complete ? std::optional{last->id + 1} : std::nullopt});
+  feed_.begin_term();
+  origin_.appoint(now, {takeover_->term, complete ? std::optional{*takeover_->after + 1} : std::nullopt});
   inherited_ = complete ? std::optional{takeover_->numbered_in} : std::nullopt;
-  appointed_ = may_splice_ = true;
+  appointed_ = true;
   news_.push_back(
       fmt::format("this server is now the acting origin (term {}){}", takeover_->term,
                   member_.incomplete() ? "; its archive is incomplete until a partner fills it" : ""));
@@ -282,66 +234,6 @@ void Partnership::keep_witnesses_word(Instant now) {
     member_.note_forgotten(now, health_.witnessed, health_.highest_term);
 }
 
-void Partnership::splice(Instant now) {
-  const Duration offset = origin_.announcer().event_time(now).time_since_epoch() - now.time_since_epoch();
-  const Instant fallback = member_.highest_published() == 0 ? kLongAgo : takeover_->predecessor_heard;
-  const Splice splice = reserve_.splice(offset, fallback, takeover_->after.has_value());
-  if (splice == Splice::kNotYet) return;
-  const bool goes_on = splice == Splice::kExact || splice == Splice::kLikely;
-  spliced_ = true;
-  known_ = member_.known();
-  joint_ = Joint::kUnsaid;
-  if (reserve_.spliced_after() != 0) {
-    spliced_after_ = reserve_.spliced_after();
-    joint_ = splice == Splice::kExact ? Joint::kExact : goes_on ? Joint::kByClock : Joint::kLoose;
-    // An exact splice takes back the end of an input, but not the organizer's.
-    if (takeover_->follows_order && member_.knows_end_at(*spliced_after_)) joint_ = Joint::kFollowsEnd;
-  }
-  // Naming a segment that we lack shows every archive the hole, for as long as there is one.
-  if (splice != Splice::kExact && member_.highest_published() > member_.state().stored.number) {
-    spliced_after_ = member_.highest_published();
-    joint_ = Joint::kUnsaid;
-  }
-  const Segment* last = reserve_.last_published();
-  if (last != nullptr) origin_.date_after(last->born);
-  const Instant earliest_birth =
-      last != nullptr ? Instant{last->born.time_since_epoch() - offset + 1us} : kLongAgo;
-  Instant from = kLongAgo;
-  if (splice == Splice::kOtherEncoder) {
-    joint_ = Joint::kByClock;
-    news_.emplace_back("this server's input is another encoder's, so the stream goes on at a keyframe");
-    // Nothing tells how far that encoder is behind, so viewers skip all that the pause allows.
-    if (now - partner_unheard_ > kLongestPause)
-      from = earliest_birth + kLongestPause - reserve_.keyframe_interval();
-  }
-  if (takeover_->after) {
-    // Each viewer skips what it would play too old. If most would, a keyframe is the better place to go on.
-    const Duration waited = reserve_.next() != nullptr ? earliest_birth - reserve_.next()->born : 0s;
-    if (splice == Splice::kOtherEncoder ||
-        waited + origin_.fixed_delay().value_or(kUsualDelay) > kOldestPlayed)
-      origin_.start_afresh(std::max(from, earliest_birth + 1ms), now);
-    return;
-  }
-
-  const Instant reached = !goes_on ? kLongAgo : reserve_.next() != nullptr ? reserve_.next()->born : now;
-  const Instant heard = takeover_->predecessor_heard;
-  const bool overdue = last != nullptr && now - earliest_birth > kLongGap;
-  const Duration backlog = overdue ? tuning::kStillLive : kLongestBacklog;
-  from = std::max({from, std::max(heard, reached) + kOverlap, now - backlog});
-  // Where etcd has used up most of the pause that is allowed, less is left for a keyframe.
-  const Instant due = earliest_birth + kLongestPause;
-  const Instant wait_until =
-      now < due + kOverlap ? std::min(from + kKeyframeWait, std::max(due, now)) : from + kKeyframeWait;
-  const bool keyframe_is_far = health_.input_ended || reserve_.next_keyframe_after(from) > wait_until;
-  if (!goes_on || !keyframe_is_far) return origin_.start_afresh(from, now);
-  if (last->id > last_own_) lateness_ = reached - earliest_birth;  // What is published again would hide it.
-  // What came before a break in our input may be long past, and would pass for new.
-  if (joint_ == Joint::kExact && (reserve_.next() == nullptr || !breaks_.contains(reserve_.next()->born)))
-    reserve_.step_back(kLastPush);
-  spliced_after_ = reserve_.spliced_after();
-  origin_.go_on(now);
-}
-
 // After a handover our numbers are in another server's term. If that one loses its disk, and etcd forgets
 // too, it may begin the term again, at the clock's reading then. So we stay below the reading at which we
 // last heard it. Numbers rise some thirty times slower than the clock, so that is rarely reached.
@@ -358,34 +250,10 @@ void Partnership::keep_numbers_safe(Instant now) {
   if (inherited_ && announcer.first_segment() != *takeover_->after + 1) inherited_.reset();
 }
 
-std::optional<Cut> Partnership::poll_cut() {
-  // Our next packet need not be the encoder's next, and over RTMP no export could tell.
-  if (joint_ == Joint::kExact && has_cut() && breaks_.contains(reserve_.next()->born)) joint_ = Joint::kLoose;
-  return has_cut() ? reserve_.poll_cut() : std::nullopt;
-}
-
-void Partnership::note_numbered(Segment& segment) {
-  const Segment* last = reserve_.last_published();
-  const bool is_theirs = last != nullptr && last->id > last_own_;
-  if (!lateness_) lateness_ = is_theirs ? segment.born - last->born : kMostSkew;
-  segment.known = std::exchange(known_, {});
-  segment.run.event = member_.newest_event();
-  segment.previous = std::exchange(spliced_after_, {}).value_or(segment.previous);
-  // One that names nothing leaves a doubt that no partner can settle.
-  if (segment.previous == 0 && witnessed_ > takeover_->ended_at) segment.previous = witnessed_;
-  if (joint_ != Joint::kUnsaid) segment.joint = std::exchange(joint_, Joint::kUnsaid);
-  // An end that comes in mid-run is a successor's, and this run overruns it.
-  const bool in_mid_run = segment.joint == Joint::kUnsaid && segment.id == segment.previous + 1;
-  if (segment.joint != Joint::kExact && !in_mid_run && member_.knows_end_at(segment.previous))
-    segment.joint = Joint::kFollowsEnd;
-}
-
 void Partnership::note_stored(Instant now, Segment segment) {
   storing_since_ = kNever;
-  last_stored_ = now;
-  last_own_ = segment.id;
   member_.copier().note_published(segment);
-  reserve_.note_published(segment);
+  feed_.note_stored(now, segment);
   member_.election().clearance().add(now, std::move(segment));
 }
 
@@ -403,7 +271,8 @@ void Partnership::step_down(Instant now, bool stored) {
   // Viewers who have missed the last segments must not wait for them.
   member_.election().step_down(origin_.last_number(), complete && !health_.lost_viewers);
   origin_.retire(now);
-  appointed_ = spliced_ = health_.has_clock = false;
+  feed_.end_term();
+  appointed_ = health_.has_clock = false;
   renew_at_ = now + kRetirement;
   member_.advance(now, health_);
   news_.emplace_back("another origin has been elected; this server is now the standby");
@@ -426,8 +295,7 @@ bool Partnership::may_end() const {
 
 void Partnership::end_event(Instant now, EventTime time) {
   ended_at_ = now;
-  const Segment* last = reserve_.last_published();
-  member_.election().end_event(last != nullptr ? last->id : 0, time);
+  member_.election().end_event(feed_.last_published(), time);
   member_.advance(now, health_);
 }
 
@@ -439,34 +307,6 @@ bool Partnership::stays_for_copies(Instant now) const {
 bool Partnership::ends_elsewhere(Instant now) const {
   return member_.wants_end() || (member_.state().role == Role::kStandby && member_.ender(now) != nullptr);
 }
-
-// A standby stays for as long as either archive can still be completed.
-void Partnership::watch_for_end(Instant now) {
-  const auto in_office = [](const State& each) { return each.role != Role::kStandby; };
-  const bool is_busy = in_office(member_.state()) && !member_.state().is_ending;
-  if (!health_.input_ended || is_busy || member_.find(now, in_office) != nullptr) last_needed_ = now;
-  if (member_.state().role != Role::kStandby) return;
-  saw_end_ = saw_end_ || member_.election().missed_end();
-  if (const auto* ender = member_.ender(now, health_.input_ended)) {
-    saw_end_ = true;
-    has_own_show_ =
-        !ender->heard_before_end && !member_.election().end_is_in_etcd() && last_birth_ != kLongAgo;
-    const SegmentId last = ender->state.last;
-    if (contains(member_.copier().shelf().held(), last)) last_of_event_ = last;
-    const bool is_whole = last == last_of_event_ && !member_.incomplete() && !ender->state.incomplete &&
-                          member_.notes_are_stored(now);
-    dismissal_ = is_whole ? std::optional{last} : std::nullopt;
-  }
-  if (member_.election().is_outlived() || (saw_end_ && now - last_needed_ > kEndWait))
-    dismissal_ = last_of_event_;
-  // Where the show has gone on after our input, the end of that is not the event's.
-  const std::optional<EventTime> clock = origin_.announcer().read_clock(now);
-  if (health_.input_ended && !outrun_ && clock && std::exchange(may_splice_, false))
-    outrun_ = reserve_.is_outrun(clock->time_since_epoch() - now.time_since_epoch());
-  health_.is_spent = health_.input_ended && (saw_end_ || outrun_);
-}
-
-bool Partnership::gives_up(Instant now) const { return last_needed_ < now - kEndPatience; }
 
 std::optional<std::string> Partnership::poll_news() {
   if (news_.empty()) return std::nullopt;

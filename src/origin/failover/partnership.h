@@ -1,7 +1,7 @@
 #pragma once
 
-#include "origin/failover/member.h"
-#include "origin/failover/reserve.h"
+#include "origin/failover/departure.h"
+#include "origin/failover/feed.h"
 #include "protocol/mesh/origin.h"
 
 namespace mixcast {
@@ -17,7 +17,7 @@ class Partnership final : public Node {
         address_(config.address),
         inner_(inner),
         origin_(origin),
-        last_needed_(now) {
+        departure_(now, member_) {
     if (const auto keys = origin.announcer().ticket_keys()) health_.gate = Reader{keys->passes}.u64() | 1;
   }
 
@@ -28,7 +28,7 @@ class Partnership final : public Node {
   [[nodiscard]] Instant next_wakeup() const override { return std::min(inner_.next_wakeup(), next_tick_); }
   [[nodiscard]] bool finished() const override { return inner_.finished(); }
 
-  void align_timestamps(Cut& cut) { reserve_.align_timestamps(cut); }
+  void align_timestamps(Cut& cut) { feed_.align_timestamps(cut); }
   // Only while !has_cut(): an acting origin that cannot keep up leaves its input where it is bounded.
   void add_cut(Instant now, Cut cut);
   void end_input() { health_.input_ended = true; }
@@ -40,11 +40,13 @@ class Partnership final : public Node {
   void advance(Instant now, bool stored);
 
   [[nodiscard]] bool has_cut() const {
-    return spliced_ && acting() && !awaits_notes_ && thawed_ == kNever && reserve_.next() != nullptr;
+    return acting() && !awaits_notes_ && thawed_ == kNever && feed_.has_cut();
   }
-  [[nodiscard]] std::optional<Cut> poll_cut();
+  [[nodiscard]] std::optional<Cut> poll_cut() { return has_cut() ? feed_.poll_cut() : std::nullopt; }
   // For each segment as it is numbered. The first after a splice records what it follows, and how.
-  void note_numbered(Segment& segment);
+  void note_numbered(Segment& segment) {
+    feed_.label(segment, witnessed_ > takeover_->ended_at ? witnessed_ : 0);
+  }
   // It is on our disk, and now goes to the partners.
   void note_stored(Instant now, Segment segment);
   // In order, those that may be published. What a deposed origin could not get confirmed never comes.
@@ -66,11 +68,11 @@ class Partnership final : public Node {
   // Whether the organizer has ended the event, or another server has, so that our input should be closed.
   [[nodiscard]] bool ends_elsewhere(Instant now) const;
   // For a standby: set when there is nothing left to stand by for. The event's last segment, or 0.
-  [[nodiscard]] std::optional<SegmentId> dismissal() const { return dismissal_; }
+  [[nodiscard]] std::optional<SegmentId> dismissal() const { return departure_.dismissal(); }
   // Whether that end was before our start, so that our input is a show which only we can end.
-  [[nodiscard]] bool has_own_show() const { return has_own_show_; }
+  [[nodiscard]] bool has_own_show() const { return departure_.has_own_show(); }
   // For one whose input has ended: whether it has waited in vain for any server to be able to end the event.
-  [[nodiscard]] bool gives_up(Instant now) const;
+  [[nodiscard]] bool gives_up(Instant now) const { return departure_.gives_up(now); }
 
   [[nodiscard]] std::optional<std::string> poll_news();
   [[nodiscard]] standby::Member& member() { return member_; }
@@ -89,44 +91,31 @@ class Partnership final : public Node {
   void begin_term(Instant now);
   void heed_witnesses();
   void keep_witnesses_word(Instant now);
-  void splice(Instant now);
   void keep_numbers_safe(Instant now);
   void step_down(Instant now, bool stored);
-  void watch_for_end(Instant now);
 
   standby::Member member_;
   Address address_;
   Node& inner_;
   Origin& origin_;
-  standby::Reserve reserve_;
-  standby::Health health_;
+  standby::Feed feed_{member_, origin_};
+  standby::Departure departure_;
+  standby::Fitness health_;
   Instant next_tick_ = kLongAgo;
   Instant advanced_ = kLongAgo;
-  Instant last_birth_ = kLongAgo;  // Of our input.
-  Instant resumed_ = kLongAgo;     // The birth with which it last went on after a pause.
-  std::set<Instant> breaks_;       // All such births in the reserve, and those after a missing frame.
   bool awaits_notes_ = false;
   Instant thawed_ = kNever;         // Until we have heard whether we are still the origin.
   Instant storing_since_ = kNever;  // Since then our disk has had work, and finished none.
   bool has_tracker_ = false;
-  Instant fell_silent_ = kNever;        // When neighbors that have not left were last heard.
-  Instant partner_unheard_ = kLongAgo;  // When the acting partner last said that viewers get nothing from it.
+  Instant fell_silent_ = kNever;  // When neighbors that have not left were last heard.
 
-  // From the election until the splice.
+  // Of our latest term.
   std::optional<standby::Takeover> takeover_;
   Instant elected_;
   bool appointed_ = false;
-  bool may_splice_ = false;  // Something has come since the last try.
-  bool spliced_ = false;
-  std::optional<SegmentId> spliced_after_;
-  Joint joint_ = Joint::kUnsaid;
-  Witness known_;
   std::optional<Term> inherited_;  // The term whose numbers ours continue.
   std::set<Term> replaced_;        // In this event, and not accounted for.
   SegmentId witnessed_ = 0;
-  std::optional<Duration> lateness_;  // Of our input against the predecessor's.
-  Instant last_stored_ = kLongAgo;
-  SegmentId last_own_ = 0;
 
   Instant deposed_ = kNever;
   Instant renew_at_ = kNever;
@@ -135,13 +124,7 @@ class Partnership final : public Node {
   bool was_silent_ = true;  // Our input, up to now or until it ended.
   bool noted_terms_ahead_ = false;
   Instant ended_at_ = kLongAgo;
-  Instant last_needed_;
-  bool saw_end_ = false;
-  bool has_own_show_ = false;
   bool told_of_wait_ = false;
-  bool outrun_ = false;
-  SegmentId last_of_event_ = 0;  // Once it is on our disk.
-  std::optional<SegmentId> dismissal_;
   std::deque<std::string> news_;
 };
 

@@ -104,7 +104,7 @@ Status describe(Instant now, const Election& election, std::span<const Partner> 
     if (!trouble.empty()) status.no_copies = fmt::format("from {}: {}", partner.address.to_string(), trouble);
   }
   const Term term = registrar.record().term;
-  status.partner_acts |= !own.acts() && registrar.is_renewed(now) && !Rank{own.rank, own.servers}.owns(term);
+  status.partner_acts |= !own.acts() && registrar.is_renewed(now) && !own.owns(term);
   // After a start or an outage, the holder gets time to show itself before the organizer is told to step in.
   const bool is_vacant =
       !status.partner_acts && (registrar.up_since(now) == kNever || term == 0 || registrar.lapsed());
