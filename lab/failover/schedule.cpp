@@ -213,6 +213,8 @@ std::unique_ptr<Stage> run_schedule(std::uint64_t seed, Sabotage sabotage, bool 
       "{} servers, own trackers: {}, even if unfit: {}, latency {} ms, inputs {}, {} and {} ms late",
       setup.servers, setup.own_trackers, setup.even_if_unfit, setup.latency / 1ms, setup.input_lag[0] / 1ms,
       setup.input_lag[1] / 1ms, setup.input_lag[2] / 1ms));
+  if (setup.step_back > 0s)
+    stage->log(fmt::format("the timestamps step back {} s at frame 500", setup.step_back / 1s));
   for (Host host = 0; host < setup.servers; ++host) stage->start(host);
 
   Nemesis nemesis{*stage, random};

@@ -93,6 +93,7 @@ void Stage::log(const std::string& line) {
 }
 
 void Stage::step() {
+  const std::size_t violations = checkers.violations().size();
   agenda.step();
   streams_.deliver([&](Host host) { return machines_[host].server.get(); });
   turn_audience();
@@ -108,6 +109,7 @@ void Stage::step() {
     watch(host);
   }
   check_exports();
+  if (checkers.violations().size() > violations) log_disks();
 }
 
 // What is due while a server is down is dropped, and a frozen one finds it waiting.

@@ -75,6 +75,7 @@ class Stage {
   void watch_order(Host host);
   void check_fit(Host host);
   void check_exports();
+  void log_disks();
   void send(const Address& from, const Address& to, Bytes bytes);
   void turn_audience();
   void store(Host host, Segment segment);

@@ -82,6 +82,20 @@ void Stage::check_exports() {
   }
 }
 
+void Stage::log_disks() {
+  for (Host host = 0; host < setup.servers; ++host) {
+    const Disk& disk = machines_[host].disk;
+    for (const Catalog catalog = catalog_of(disk); const StoredRun& run : catalog.runs()) {
+      log(fmt::format(
+          "server {} has frames {} to {} of term {}, born at {:.2f} s, as {} to {} after {}, joint {}", host,
+          footage.frames_in(disk.segments.at(run.first).media).front(),
+          footage.frames_in(disk.segments.at(run.last).media).back(), run.id.term,
+          to_seconds(run.began - wall_clock_at(kStart)), run.first, run.last, run.previous,
+          static_cast<int>(run.joint)));
+    }
+  }
+}
+
 void Stage::conclude() {
   run_for(kRecovery);
   const std::size_t played = checkers.played().size();
@@ -110,6 +124,7 @@ void Stage::conclude() {
     if (machines_[host].server && machines_[host].server->partnership().member().incomplete())
       checkers.violate(Promise::kRecovers, fmt::format("server {}'s archive is still incomplete", host));
   }
+  if (!checkers.violations().empty()) log_disks();
 }
 
 }  // namespace mixcast::lab::failover
