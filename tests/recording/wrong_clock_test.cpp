@@ -6,6 +6,8 @@
 namespace mixcast::testing {
 namespace {
 
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
 using ::testing::IsEmpty;
 using ::testing::Not;
 
@@ -50,9 +52,11 @@ TEST_F(WrongClock, TheNextDayItIsAnotherEvent) {
 }
 
 // These are the very bytes of a second showing.
-TEST_F(WrongClock, AWholeVideoThatBothHaveAnHourApartComesOnce) {
+TEST_F(WrongClock, AWholeVideoThatBothHaveAnHourApartFailsAnExportOfBoth) {
   show_on_both(1h);
-  known_issue([&] { EXPECT_TRUE(exports(join({before.stream, show.stream})) || !holes({}).empty()); });
+  EXPECT_THAT(holes({}), ElementsAre(HasSubstr("clock was wrong")));
+  EXPECT_TRUE(exports(join({before.stream, show.stream}), {.event = "1"}));
+  EXPECT_THAT(holes({.event = "1"}), IsEmpty());
 }
 
 // And these of a standby whose clock is a day ahead.
@@ -81,15 +85,22 @@ TEST_F(WrongClock, NeitherHalfOfAShowThatAnHoursErrorHasPartedPassesForAllOfIt) 
 }
 
 // It was stopped before it learned the time. A rehearsal that was only kept leaves the same bytes.
-TEST_F(WrongClock, WhatAStandbyKeptUnderItComesOnce) {
+TEST_F(WrongClock, WhatAStandbyKeptUnderItFailsTheExportUnlessAnEndLiesBetween) {
   start(false);
-  read(show, 0, 100, 1min);
+  TakeOffset next{TakeId{7}};
+  for (Cut& cut : show.cuts(0, show.starts[100], 1min)) {
+    cut.source = std::exchange(next, next.plus(cut.size));
+    keeper->add_cut(cut);
+  }
   sweep();
   start(false);
   store(0, 300);
   sweep();
-  ASSERT_THAT(holes({}), IsEmpty());
-  known_issue([&] { EXPECT_TRUE(exports(show.frames(0, 300))); });
+  EXPECT_TRUE(exports(join({show.frames(0, 300), show.frames(0, 100)})));
+  EXPECT_THAT(holes({}), ElementsAre(HasSubstr("clock was wrong")));
+  end_at(300);
+  EXPECT_THAT(holes({}), IsEmpty());
+  EXPECT_TRUE(exports(show.frames(0, 300), {.event = "1"}));
 }
 
 // Its numbers then jump as far as at a takeover.

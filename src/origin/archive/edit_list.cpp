@@ -261,8 +261,9 @@ EditList Editor::finish() const {
   for (const auto* all : {&runs_, &spares_}) {
     for (const OpenLog& open : *all) logs.push_back(close(open));
   }
-  const std::vector<Guess> of_clocks = joiner::put_on_one_clock(logs, kLongestBreak);
+  const auto [of_clocks, repeats] = joiner::put_on_one_clock(logs, kLongestBreak);
   EditList list = Draft{logs}.write();
+  list.repeats = repeats;
   list.guesses.insert(list.guesses.end(), of_clocks.begin(), of_clocks.end());
   std::ranges::sort(list.guesses, {}, &Guess::from);
   for (const Guess& guess : std::exchange(list.guesses, {})) {

@@ -7,6 +7,7 @@
 #include "base/segment.h"
 #include "base/term.h"
 #include "media/skew.h"
+#include "origin/join/clocks.h"
 #include "origin/join/log.h"
 
 namespace mixcast {
@@ -36,6 +37,7 @@ struct EditList {
   std::vector<Fill> fills;
   std::vector<std::size_t> gaps;  // The first clip, and all before which the stream may lack a frame.
   std::vector<Guess> guesses;
+  std::vector<joiner::Repeat> repeats;
   std::vector<SegmentRange> replaced;  // Stored, but in no clip.
   std::vector<EventTime> input_gaps;   // Where video was lost on its way, and no other take has it.
 };

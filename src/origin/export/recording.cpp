@@ -85,6 +85,24 @@ void drop_spares_of_lost_beginning(EditList& list, const std::map<std::size_t, H
   });
 }
 
+// An End between the two shows that the first was a rehearsal.
+std::set<std::string> name_repeats(const EditList& list, std::span<const Clip> playlist,
+                                   const Catalog& catalog) {
+  const auto plays = [&](EventTime born, std::size_t stretch) {
+    return std::ranges::any_of(
+        playlist, [&](const Clip& clip) { return clip.born == born && clip.stretch == stretch; });
+  };
+  std::set<std::string> named;
+  for (const auto& [born, stretch, twin_born] : list.repeats) {
+    const auto [first, second] = std::minmax(born, twin_born);
+    if (plays(born, stretch) && plays(twin_born, 0) && !catalog.ended_between(first, second))
+      named.insert(
+          fmt::format("the video from {} comes again at {}: it was sent twice, or a server's clock was wrong",
+                      to_local_time(first), to_local_time(second)));
+  }
+  return named;
+}
+
 Result<> ignore(const Segment& /*segment*/) { return {}; }
 
 }  // namespace
@@ -217,6 +235,7 @@ Result<> Recording::judge(const Excerpt& excerpt, const EditList& list, const Cl
                       "was the latest",
                       to_local_time(clip.born)));
   }
+  holes_.merge(name_repeats(list, playlist_, catalog));
   holes_.merge(name_losses(spare_losses_, list, range, catalog));
   return range.opening ? judge_opening(doubts, *range.opening, list, catalog) : Result<>{};
 }

@@ -1,5 +1,6 @@
 #include "origin/join/clocks.h"
 
+#include <set>
 #include <unordered_map>
 
 #include "media/skew.h"
@@ -9,6 +10,9 @@ namespace {
 
 // A lone run's first number may be that of a time so long before it was given.
 constexpr Duration kMostBackdating = 2s;
+
+// A clock that is set to another time zone's time is wrong by less.
+constexpr Duration kMostError = 15h;
 
 class RunClocks {
  public:
@@ -38,7 +42,7 @@ class RunClocks {
     return 0s;
   }
 
-  [[nodiscard]] const std::vector<Guess>& guesses() const { return guesses_; }
+  [[nodiscard]] const ClockDoubts& doubts() const { return doubts_; }
 
  private:
   // Nobody shows a video again while it runs, nor soon from its middle. Its beginning may come at any time.
@@ -53,8 +57,11 @@ class RunClocks {
     });
     const bool is_soon = error < longest_break_;
     if (is_soon && (is_at_once || ran_at_fork)) return true;
-    if (is_soon || (ran_at_fork && picture.born < run.pictures.front().born + kMostSkew))
+    if (is_soon || (ran_at_fork && picture.born < run.pictures.front().born + kMostSkew)) {
       doubt(twin, picture);
+    } else if (error < kMostError && picture.born < run.pictures.front().born + kMostSkew) {
+      doubts_.repeats.push_back({EventTime{picture.born}, 0, EventTime{twin.born}});
+    }
     return false;
   }
 
@@ -69,12 +76,40 @@ class RunClocks {
 
   // Other events may lie between the two.
   void doubt(const Picture& one, const Picture& other) {
-    for (const Duration born : {one.born, other.born}) guesses_.push_back({EventTime{born}, EventTime{born}});
+    for (const Duration born : {one.born, other.born})
+      doubts_.guesses.push_back({EventTime{born}, EventTime{born}});
   }
 
   Duration longest_break_;
-  std::vector<Guess> guesses_;
+  ClockDoubts doubts_;
 };
+
+// One for each standby's take that has published pictures, and none of them at the time of their publication.
+std::vector<Repeat> repeats_in_spares(std::span<const Log> logs) {
+  std::unordered_map<std::uint64_t, std::vector<Duration>> published;  // Births by digest.
+  std::set<TakeId> on_time;
+  std::map<TakeId, Repeat> found;
+  for (const Log& log : logs) {
+    const TakeId take = log.source.take;
+    if (!log.source || log.published() || log.is_lone_spare()) on_time.insert(take);
+    for (const Picture& picture : log.pictures) {
+      if (log.published() && picture.digest != 0) published[picture.digest].push_back(picture.born);
+      const auto twins = on_time.contains(take) ? published.end() : published.find(picture.digest);
+      if (twins == published.end()) continue;
+      const Duration error = std::chrono::abs(twins->second.front() - picture.born);
+      // A picture that recurs proves no error.
+      if (error <= kMostSkew || twins->second.size() > 1) on_time.insert(take);
+      if (error < kMostError)
+        found.try_emplace(take,
+                          Repeat{EventTime{picture.born}, log.stretch, EventTime{twins->second.front()}});
+    }
+  }
+  std::vector<Repeat> repeats;
+  for (const auto& [take, repeat] : found) {
+    if (!on_time.contains(take)) repeats.push_back(repeat);
+  }
+  return repeats;
+}
 
 // How much later the spare has that picture, where it has it most nearly then.
 std::optional<Duration> lateness_of(const Log& spare, const Picture& published) {
@@ -111,7 +146,7 @@ Duration lateness_of(const Log& spare, const Log& run) {
 
 }  // namespace
 
-std::vector<Guess> put_on_one_clock(std::span<Log> logs, Duration longest_break) {
+ClockDoubts put_on_one_clock(std::span<Log> logs, Duration longest_break) {
   RunClocks clocks{longest_break};
   const std::span<Log> runs{logs.begin(), std::ranges::find_if_not(logs, &Log::published)};
   for (Log& run : runs) {
@@ -132,7 +167,9 @@ std::vector<Guess> put_on_one_clock(std::span<Log> logs, Duration longest_break)
     const Duration error = lateness_of(spare, *next);
     for (Picture& picture : spare.pictures) picture.born -= error;
   }
-  return clocks.guesses();
+  ClockDoubts doubts = clocks.doubts();
+  std::ranges::copy(repeats_in_spares(logs), std::back_inserter(doubts.repeats));
+  return doubts;
 }
 
 }  // namespace mixcast::joiner
