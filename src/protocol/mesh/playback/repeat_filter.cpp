@@ -124,15 +124,16 @@ bool RepeatFilter::was_shown(const Picture& picture) const {
   const auto same = [&](const Picture& each) { return alike(each) && each.dts == picture.dts; };
   if (std::ranges::count_if(shown_, same) == 1) return true;
   if (std::ranges::any_of(shown_, same)) return picture.born - born_ <= kGuessedLag + kOriginSkew;
-  // One that we never had, but that lies behind. If we showed another for that time, the timestamps have
-  // another base.
+  // One that we never had, but that lies behind. If we have lately shown another for that time, the
+  // timestamps have another base.
   std::int64_t step = kTsTicksPerSecond / 20;
   for (std::size_t i = 1; i < shown_.size(); ++i) {
     const std::int64_t each = since(shown_[i - 1].dts, shown_[i].dts);
     if (each >= kShortestFrame) step = std::min(step, each);
   }
   const auto at_that_time = [&](const Picture& each) {
-    return std::abs(ticks_between(each.dts, picture.dts)) <= step * 3 / 4;
+    return std::abs(ticks_between(each.dts, picture.dts)) <= step * 3 / 4 &&
+           picture.born - each.born <= 2 * kMostSkew;
   };
   const Duration behind = since(picture.dts, shown_.back().dts) * 1000 / kTsTicksPerSecond * 1ms;
   return behind + (picture.born - born_) <= kMostSkew + kOriginSkew &&
