@@ -237,7 +237,8 @@ void Checkers::check_no_false_alarm(Host host, const Disk& disk) {
   const std::string doubts = doubts_of(disk, list, !swapped_);
   if (destroyed_.empty() && (!swapped_ || has_every_frame) && !doubts.empty())
     violate(Promise::kNoFalseAlarm,
-            fmt::format("server {}'s export lacks nothing, and fails for{}", host, doubts));
+            fmt::format("server {}'s export lacks nothing, and fails for{}{}", host, doubts,
+                        input_settles_doubts_ ? ", unless it has the kept input" : ""));
 }
 
 void Checkers::check_input(const Disk& disk, std::span<const Disk* const> all) {
@@ -265,7 +266,8 @@ void Checkers::check_has_input(const Disk& disk, std::span<const std::vector<Seg
   for (const std::vector<Segment>& cuts : stretches) editor.add_kept(cuts, false);
 
   const EditList list = editor.finish();
-  if (!doubts_of(disk, list).empty()) return;
+  input_settles_doubts_ = doubts_of(disk, list).empty();
+  if (!input_settles_doubts_) return;
   const std::vector<int> frames = footage_.frames_in(stream_of(disk, list, stretches));
   if (const auto back = std::ranges::adjacent_find(frames, std::greater_equal{}); back != frames.end())
     return violate(Promise::kMomentOnce, fmt::format("kept input puts frame {} after {}", back[1], back[0]));

@@ -101,6 +101,7 @@ class Checkers {
   std::map<SegmentId, std::array<bool, kMostServers>> stored_;  // By whom, at any time.
   std::array<std::set<SegmentId>, kMostServers> holds_;
   std::set<SegmentId> destroyed_;
+  bool input_settles_doubts_ = false;  // By check_input().
   bool swapped_ = false;
   std::size_t proved_ = 0;
   std::array<std::array<Instant, kMostServers>, kMostServers> told_{};

@@ -94,7 +94,7 @@ class Nemesis {
     say(fmt::format("server {} is killed, and gets {} disk", host_, disk));
     stage_.kill(host_);
     if (disk != "its") stage_.swap_disk(host_, disk == "an old" ? backups_[host_] : Disk{});
-    if (disk == "an old" && stage_.setup.snapshots) stage_.machine(host_).disk.id = backups_[host_].id;
+    if (disk == "an old" && stage_.setup.snapshots) stage_.machine(host_).disk = backups_[host_];
     stage_.agenda.after(span_, [&stage = stage_, host = host_] { stage.start(host); });
   }
 

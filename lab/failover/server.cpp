@@ -35,6 +35,7 @@ standby::MemberConfig member_config(Instant now, const Setup& setup, Host host, 
       .stored{water.number, setup.sabotage == Sabotage::kDiskHidesAge ? wall_clock_at(now) : water.born},
       .notes = disk.notes,
       .disk = disk.id,
+      .disk_age = now - disk.since,
       .stored_term = water.term};
   for (Host other = 0; other < setup.servers; ++other) {
     if (other != host) config.partners.push_back(address_of(other));

@@ -64,6 +64,7 @@ void Stage::swap_disk(Host host, Disk disk) {
   }
   checkers.note_swap(host, machines_[host].disk, disk, others);
   disk.id = ++disks_made_;
+  disk.since = agenda.now();
   machines_[host].disk = std::move(disk);
 }
 

@@ -74,7 +74,8 @@ struct Disk {
   Notes notes;
   Instant vouched_until = kLongAgo;
   HighWater key_mark;
-  SegmentId id = 0;  // A copy has another.
+  SegmentId id = 0;        // A copy has another.
+  Instant since = kStart;  // It has had that id.
 };
 
 // Which way packets pass.

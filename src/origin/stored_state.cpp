@@ -33,6 +33,7 @@ standby::MemberConfig member_config(const OriginOptions& options, const OriginCo
                   archive.high_water().event},
           .notes = read_notes(options.data).value_or(Notes{}),
           .disk = disk_id(options.data),
+          .disk_age = disk_age(options.data),
           .ended = mark.ended(),
           .stored_term = archive.high_water().term};
 }

@@ -122,6 +122,19 @@ TEST(CutOff, EtcdDoesNotSettleATimeWithoutInput) {
   expect_hole_until_partner_is_back(show);
 }
 
+TEST(CutOff, APartnerWithAnEmptyDiskSettlesNothingThatEtcdHasForgotten) {
+  Show show{{.own_trackers = false}};
+  show.open();
+  show.kill(kA);
+  show.cut(kB, {kAudience});
+  run_forgotten_term(show);
+  show.restore_etcd({});
+  show.swap_disk(kB, {});
+  show.heal_and_check();
+  ASSERT_GT(show.checkers.destroyed(), 0);
+  for (const Host host : {kA, kB}) EXPECT_TRUE(has_holes(show.machine(host).disk));
+}
+
 TEST(CutOff, SchedulesWithAnUnheardSuccessorBreakNoPromise) {
   for (const int seed : {6641401, 6642388, 91001194, 91005916, 91007372})
     EXPECT_THAT(run_schedule(seed)->checkers.violations(), IsEmpty())

@@ -111,10 +111,28 @@ bool any_breaks(std::initializer_list<std::uint64_t> seeds, Promise promise) {
   });
 }
 
+// Until that input reaches a published picture, nothing tells it from another encoder's.
 TEST(KnownIssue, TimestampsThatBeginAgainMisleadASuccessorWhoseInputIsLate) {
-  known_issue([] {
-    EXPECT_FALSE(any_breaks({32000053, 32000789, 32001173, 35000136}, Promise::kMomentOnce));
-  });
+  std::vector<std::string> found;
+  for (const std::uint64_t seed : {32000053, 32000789, 93001151}) {
+    const auto stage = run_schedule(seed, Sabotage::kNone, true);
+    for (const auto& [promise, how] : stage->checkers.violations()) found.push_back(how);
+  }
+  EXPECT_THAT(found, ::testing::Each(::testing::EndsWith("and fails")));
+  known_issue([&] { EXPECT_THAT(found, IsEmpty()); });
+}
+
+TEST(Failover, TimestampsThatBeginAgainRepeatNothingWhereAPictureWasShared) {
+  EXPECT_FALSE(
+      any_breaks({911500, 32001173, 35000136, 93001935, 120000787, 120001591}, Promise::kMomentOnce));
+}
+
+TEST(Failover, ALostRunFailsTheExportAtAGapThatItsOldInputMayHaveFilled) {
+  EXPECT_FALSE(any_breaks({120000571}, Promise::kExportProved));
+}
+
+TEST(Failover, ALostTermThatOnlyAViewerTellsOfFailsTheExport) {
+  EXPECT_FALSE(any_breaks({120001083}, Promise::kExportProved));
 }
 
 TEST(Failover, TimestampsThatBeginAgainDoNotCostTheExportKeptInput) {

@@ -10,6 +10,8 @@ namespace mixcast {
 
 // After this long without input, nobody is still waiting, and the next input begins another event.
 inline constexpr Duration kLongestBreak = 30min;
+// Input that nobody has published waits this long for an election.
+inline constexpr Duration kLongestKept = 2min;
 // Two servers with the same input usually date a frame less differently than this.
 inline constexpr Duration kDatingDoubt = 1s;
 

@@ -48,6 +48,14 @@ void give_date(const Path& folder) {
 
 bool is_there(const Path& path) { return ::access(path.c_str(), F_OK) == 0; }
 
+// No program can set it.
+std::optional<EventTime> birth_of(const Path& file) {
+  struct statx status {};
+  ::statx(AT_FDCWD, file.c_str(), 0, STATX_BTIME, &status);
+  if ((status.stx_mask & STATX_BTIME) == 0 || status.stx_btime.tv_sec == 0) return std::nullopt;
+  return EventTime{status.stx_btime.tv_sec * 1s + status.stx_btime.tv_nsec / 1000 * 1us};
+}
+
 bool is_vouched_for(const Path& folder) {
   const Fd file{::open((folder / kLevel).c_str(), O_RDONLY | O_CLOEXEC)};
   struct flock lock {
@@ -85,13 +93,17 @@ bool VouchFile::probe() const {
   return Disk{}.write(file_, 8, kBeyondTheTime) && Disk{}.sync(file_);
 }
 
-// No program can set a file's birth time. Inodes are used again, and not all file systems keep them.
+// Inodes are used again, and not all file systems keep them.
 SegmentId disk_id(const Path& folder) {
-  struct statx status {};
-  ::statx(AT_FDCWD, (folder / kLevel).c_str(), 0, STATX_BTIME | STATX_INO, &status);
-  const std::uint64_t born = status.stx_btime.tv_sec * 1'000'000ULL + status.stx_btime.tv_nsec / 1000;
-  const bool has_birth = (status.stx_mask & STATX_BTIME) != 0 && born != 0;
-  return static_cast<SegmentId>((has_birth ? born : status.stx_ino) % (1ULL << 48));
+  const auto born = birth_of(folder / kLevel);
+  const Fd file{::open((folder / kLevel).c_str(), O_RDONLY | O_CLOEXEC)};
+  const std::uint64_t id = born ? born->time_since_epoch().count() : status_of(file).st_ino;
+  return static_cast<SegmentId>(id % (1ULL << 48));
+}
+
+std::optional<Duration> disk_age(const Path& folder) {
+  const auto born = birth_of(folder / kLevel);
+  return born ? std::optional{std::max<Duration>(wall_clock() - *born, 0s)} : std::nullopt;
 }
 
 Result<> notice_restore(const Path& folder, Disk& disk) {

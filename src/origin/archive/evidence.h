@@ -27,6 +27,8 @@ class VouchFile {
 // Tells a folder with partners from any copy of it, such as a backup that was put back. A snapshot of the
 // whole file system has the same.
 [[nodiscard]] SegmentId disk_id(const Path& folder);
+// For how long it has had that id. Not every file system can tell.
+[[nodiscard]] std::optional<Duration> disk_age(const Path& folder);
 
 // Gives a folder another id if a backup has been copied over it. Call it before writing there.
 //

@@ -39,6 +39,7 @@ enum class NoteKind {
   kSeen,    // A partner, etcd, a tracker or a viewer told of this segment, and it was not here.
   kCutOff,  // From this millisecond on, a server may have been replaced without hearing of it.
   kMet,     // Voids the kCutOff with this number.
+  kBlank,   // The kCutOff with this number holds for good until `time`, when a server came with another disk.
   kSpare,   // Only between partners: what a file of spares holds. See origin/failover/host/spare_store.h.
 };
 

@@ -23,13 +23,15 @@ void seal_old_terms(const Path& folder, const HighWater& stored, const HighWater
     write_note(folder, NoteKind::kSeal, stored.number, term).or_else(warn);
 }
 
-// Like the mark, that note holds until this server has been level with all partners.
+// Like the mark, that note holds until this server has been level with all partners, however new their disks
+// seem.
 void replace_incomplete_mark(const Path& folder) {
   if (::access((folder / kIncomplete).c_str(), F_OK) != 0) return;
   const auto catalog = read_catalog(folder);
   const auto mark = catalog ? read_incomplete_mark(folder, *catalog) : std::nullopt;
-  if (mark &&
-      write_note(folder, NoteKind::kCutOff, std::max<SegmentId>(mark->since.time_since_epoch() / 1ms, 1))
+  if (!mark) return;
+  const SegmentId since = std::max<SegmentId>(mark->since.time_since_epoch() / 1ms, 1);
+  if (write_note(folder, {.kind = NoteKind::kCutOff, .number = since, .time = wall_clock() + 24h * 365})
           .or_else(warn))
     ::unlink((folder / kIncomplete).c_str());
 }

@@ -53,9 +53,9 @@ class Proof {
       if (note.kind == kSeen || note.kind == kSeal || (note.kind == kOpen && !follows_end(note)))
         check_witnessed(note);
       if (note.kind == kOpen && !is_sealed(note.term)) check_unsealed(note);
+      if (note.kind == kBlank) check_cut_off(note);
     }
-    for (const Note& note : notes_.cuts_off())
-      check_cut_off(EventTime{note.number * 1ms}, note.time != EventTime{} ? note.time : kForEver);
+    for (const Note& note : notes_.cuts_off()) check_cut_off(note);
     return std::move(doubts_);
   }
 
@@ -254,6 +254,7 @@ class Proof {
     if (const StoredRun* below = catalog_.run_below(note.number); below != nullptr && below->event == index) {
       if (is_dated && note.time >= below->began) from = clip_before(*below) + 1;
       if (note.term != 0 && note.term == below->id.term) from = clip_after(*below, note.number);
+      if (is_new_term(below->last, note.number)) from = std::min(from, oldest_input_of_successor(*below));
     }
     add_gaps(kUncopied, index, from, is_dated ? note.time : end_of_term(note.term), note.number);
     // Our input may be later than that origin's was. At an end, a kAhead note says whether it is.
@@ -262,6 +263,11 @@ class Proof {
                               : note.time + (note.kind == NoteKind::kSeen && note.term != 0 ? kMostSkew : 0s);
     if (note.number > event.highest || due > reach_of(index) + kDatingDoubt)
       add(kUncopied, index, of_events_[index].end, note.number);
+  }
+
+  // A later origin of which nothing is here may have begun with any input that it still had.
+  [[nodiscard]] std::size_t oldest_input_of_successor(const StoredRun& run) const {
+    return std::max(clip_at(run.event, run.began - kLongestKept), of_events_[run.event].begin + 1);
   }
 
   // The latest birth in the event's stream, with the spares that go on from it.
@@ -310,13 +316,17 @@ class Proof {
     return &*std::ranges::min_element(catalog_.runs(), {}, &StoredRun::began);
   }
 
-  void check_cut_off(EventTime since, EventTime until) {
+  // A new disk is usual at an event's beginning, so a kBlank note doubts only later gaps.
+  void check_cut_off(const Note& note) {
+    const EventTime since{note.number * 1ms};
+    const EventTime until = note.time != EventTime{} ? note.time : kForEver;
     const auto event = std::ranges::find_if(events_, [&](const Catalog::Entry& each) {
       return (each.end ? each.end->time.value_or(each.last_born) : each.last_born + kLongestBreak) >= since;
     });
     const std::size_t index = event - events_.begin();
-    if (event == events_.end()) return;
-    const std::size_t earliest = of_events_[index].begin + (since > event->began ? 1 : 0);
+    if (event == events_.end() || event->began > until + kMostSkew) return;
+    const std::size_t earliest =
+        of_events_[index].begin + (since > event->began || note.kind == NoteKind::kBlank ? 1 : 0);
     add_gaps_until_end(index, std::max(earliest, clip_at(index, since - kMostSkew)), until);
   }
 

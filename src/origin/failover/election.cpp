@@ -84,6 +84,9 @@ void Election::observe(const View& view) {
 
   Term highest = std::max({state_.highest_term, registrar.record().term, fitness.highest_term});
   for (const Partner& each : partners) highest = std::max(highest, each.state.highest_term);
+  dated_term_ = std::max({dated_term_, registrar.record().term, state_.term});
+  for (const Partner& each : partners)
+    dated_term_ = std::max({dated_term_, each.state.term, each.state.accepts});
   if (highest != state_.highest_term) enter_term(now, highest);
 
   state_.stored = fitness.stored;
@@ -185,6 +188,7 @@ void Election::stand(const View& view, const Partner* holder) {
   candidacy_.term = next_term();
   candidacy_.replaced = state_.highest_term;
   candidacy_.fenced = record.term == candidacy_.replaced && record.alone_from == 0;
+  candidacy_.undated = candidacy_.replaced > dated_term_;
   candidacy_.owed_end = view.fitness.wants_end ? std::nullopt : find_owed_end(record, view.fitness);
   candidacy_.accounted = record.term == candidacy_.replaced && record.ended &&
                          record.ending != Ending::kUnseen && !candidacy_.owed_end;

@@ -11,8 +11,9 @@ struct Takeover {
   // Set if the predecessor has stopped for good and said where. Then its numbers simply go on.
   std::optional<SegmentId> after;
   Instant predecessor_heard;
-  Term replaced = 0;           // The highest earlier term that is known.
-  bool fenced = false;         // etcd said that its holder had no leave.
+  Term replaced = 0;     // The highest earlier term that is known.
+  bool fenced = false;   // etcd said that its holder had no leave.
+  bool undated = false;  // Only a tracker or a viewer has told of that term, so it may have run at any time.
   bool accounted = false;      // etcd said that its holder has ended the event.
   SegmentId ended_at = 0;      // As in Record.
   bool follows_order = false;  // etcd said that the organizer has ended the event, and this begins the next.
@@ -103,6 +104,7 @@ class Election {
 
   Instant advanced_;
   Instant thawed_ = kLongAgo;  // When we last found that we had been frozen.
+  Term dated_term_ = 0;        // The highest that etcd or its holder has told of.
   bool stands_ = false;
   bool gives_way_ = false;
   bool knows_past_ = false;

@@ -1,6 +1,6 @@
 #include "origin/failover/failure_detector.h"
 
-#include "origin/failover/reserve.h"
+#include "origin/archive/catalog.h"
 
 namespace mixcast::standby {
 namespace {
@@ -98,7 +98,7 @@ bool FailureDetector::should_fill_vacancy(const View& view, bool is_fit) const {
 // Where nobody acts, those go first who can save more of the show.
 Duration FailureDetector::head_start_of_others(const View& view, bool is_fit) const {
   if (!is_fit && view.find([](const Partner&) { return true; })) return 4 * kHeadStart;
-  if (awaits_catch_up(view)) return Reserve::kLongestKept;
+  if (awaits_catch_up(view)) return kLongestKept;
   if (partner_has_more_input(view)) return 3 * kHeadStart;
   return input_since_ == kNever ? kHeadStart : 0ms;
 }

@@ -46,6 +46,7 @@ void write_state(Writer& out, const State& state) {
   out.u64(state.gate);
   out.u48(state.ended.time_since_epoch() / 1ms);
   out.u32(state.numbered_in);
+  out.u48(std::min<Duration>(state.disk_age, 24h * 36'500) / 1ms);
 }
 
 State read_state(Reader& in) {
@@ -81,6 +82,7 @@ State read_state(Reader& in) {
   state.gate = in.u64();
   state.ended = EventTime{in.u48() * 1ms};
   state.numbered_in = in.u32();
+  state.disk_age = in.u48() * 1ms;
   if (state.role > Role::kEnded || state.flaw > Flaw::kOtherTickets ||
       std::max(state.highest_term, state.accepts) >= kLastTerm || state.servers == 0)
     in.reject();

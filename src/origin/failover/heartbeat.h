@@ -82,6 +82,7 @@ struct State {
   std::uint64_t gate = 0;     // Stands for the tickets that it would ask of viewers. Zero for none.
   EventTime ended;            // When it has ended the event, if it has.
   Term numbered_in = 0;       // The term whose numbers its own used last. A handover passes them on.
+  Duration disk_age{};        // Its disk knows nothing of what it did before.
 
   // Whether it could take over now, and lose no frame.
   [[nodiscard]] bool ready() const { return role == Role::kStandby && flaw == Flaw::kNone; }

@@ -22,6 +22,7 @@ Member::Member(Instant now, const MemberConfig& config, MemberId self)
       detour_(config.key, self),
       seals_(rank_of(config), config.disk, copier_),
       copy_rate_(config.copy_rate),
+      disk_since_(config.disk_age ? now - *config.disk_age : kLongAgo),
       last_end_(config.ended) {}
 
 void Member::handle(Instant now, Input input) {
@@ -61,6 +62,7 @@ void Member::advance(Instant now, const Fitness& health) {
   told.match = match_ = health.match;
   told.may_trail = may_trail_ = health.may_trail && state().acts();
   told.numbered_in = health.numbered_in;
+  told.disk_age = now - disk_since_;
   told.wants_end = wants_end_;
   told.end_is_ordered = end_is_ordered_ || (told.role == Role::kEnded && !health.input_ended);
   partners_.set_state(told);
@@ -101,6 +103,12 @@ void Member::hear_of_end(Instant now) {
   }
 }
 
+void Member::note_open(const Takeover& takeover) {
+  const Shelf& shelf = copier_.shelf();
+  const bool is_undated = takeover.undated && takeover.replaced > shelf.stored_term() && shelf.inside_event();
+  seals_.open(takeover.replaced, is_undated ? Witness{shelf.notes().last_end()} : known(), takeover.fenced);
+}
+
 // Our input is the next event's, so it does not show how far the others' went.
 void Member::note_owed_end(const OwedEnd& end, const std::set<Term>& open) {
   for (const Term term : open) {
@@ -139,9 +147,9 @@ void Member::note_terms(Instant now, std::optional<EventTime> clock) {
   if (const auto missed = election_.missed_takeover(); missed && missed->replaced != 0 &&
                                                        !missed->accounted && !copier_.has_unstored_notes() &&
                                                        !notes.find(NoteKind::kOpen, missed->replaced))
-    note_open(missed->replaced, missed->fenced);
-  seals_.advance(
-      {now, clock, state(), partners_.all(), registrar_, completeness_, wants_end_ || state().is_ending});
+    note_open(*missed);
+  seals_.advance({now, clock, state(), partners_.all(), registrar_, completeness_,
+                  wants_end_ || state().is_ending, now - disk_since_});
 }
 
 std::optional<Output> Member::poll(Instant now) {

@@ -17,7 +17,8 @@ struct MemberConfig {
   // What its disk says.
   Progress stored;
   Notes notes;
-  SegmentId disk = 0;    // See disk_id().
+  SegmentId disk = 0;  // See disk_id().
+  std::optional<Duration> disk_age;
   SegmentId ended = 0;   // The last number of an event that was ended, by the key's mark.
   Term stored_term = 0;  // As in Shelf.
 };
@@ -35,7 +36,7 @@ class Member {
   void handle_datagram(Instant now, const Datagram& datagram);
   [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer);
   // For a term that we have replaced, and whose holder has not said where it stopped.
-  void note_open(Term term, bool fenced) { seals_.open(term, known(), fenced); }
+  void note_open(const Takeover& takeover);
   // `open`: the terms of that event that are.
   void note_owed_end(const OwedEnd& end, const std::set<Term>& open);
   // For a segment that trackers or viewers show to have been published, in `term` or before if that is known.
@@ -99,6 +100,7 @@ class Member {
   Seals seals_;
   std::map<Term, Partner> holders_;  // As last heard. Also those that may win their next term.
   Rate copy_rate_;
+  Instant disk_since_;
   Instant may_vouch_ = kLongAgo;
   SegmentId last_end_;  // By the key's mark or by etcd.
   SegmentId last_owed_ = 0;

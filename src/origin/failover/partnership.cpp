@@ -198,7 +198,7 @@ void Partnership::begin_term(Instant now) {
   if (takeover_->after && !complete && now - elected_ < kCopyWait) return;
   if (!complete) takeover_->after.reset();
   if (!complete && takeover_->replaced != 0 && !takeover_->accounted) {
-    member_.note_open(takeover_->replaced, takeover_->fenced);
+    member_.note_open(*takeover_);
     replaced_.insert(takeover_->replaced);
   }
   // Those that were replaced before we started, or by another server, may go on just as well.

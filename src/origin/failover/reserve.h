@@ -6,6 +6,7 @@
 
 #include "base/segment.h"
 #include "media/continuity.h"
+#include "origin/archive/catalog.h"
 #include "origin/join/tie.h"
 
 namespace mixcast::standby {
@@ -25,9 +26,6 @@ namespace mixcast::standby {
 // It owns no socket, clock or thread.
 class Reserve {
  public:
-  // Input that nobody has published waits this long for an election.
-  static constexpr Duration kLongestKept = 2min;
-
   enum class Splice {
     kNotYet,  // Our input is behind, or has no such keyframe yet.
     kExact,

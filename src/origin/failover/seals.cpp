@@ -21,9 +21,24 @@ bool has_unconfirmed_end(const Record& record) {
   return record.ended && record.ending == Ending::kSeen && record.published.number <= record.ended_at;
 }
 
-void settle_before(EventTime time, Copier& copier) {
-  for (const Note& note : copier.shelf().notes().cuts_off()) {
-    if (EventTime{note.number * 1ms} < time) copier.note_term({NoteKind::kMet, note.number});
+// All servers are level. But a disk that is younger than a doubt cannot tell what its server did then. Unless
+// etcd has, the time until that disk came stays in doubt for good.
+void settle(const Seals::View& view, Copier& copier) {
+  Duration age = view.disk_age;
+  for (const Partner& each : view.partners) age = std::min(age, each.state.disk_age);
+  const Notes& notes = copier.shelf().notes();
+  for (const Note& note : notes.cuts_off()) {
+    const EventTime since{note.number * 1ms};
+    const auto is_kept = [&](const Note& each) {
+      return each.kind == NoteKind::kBlank && each.number == note.number;
+    };
+    if (since >= *view.clock - kFresh) continue;
+    if (note.time != EventTime{} || *view.clock - age <= since ||
+        std::ranges::any_of(notes.of_terms, is_kept)) {
+      copier.note_term({NoteKind::kMet, note.number});
+    } else if (!copier.has_unstored(NoteKind::kBlank)) {
+      copier.note_term(about(NoteKind::kBlank, {note.number, *view.clock - age}, 0));
+    }
   }
 }
 
@@ -188,7 +203,7 @@ void Seals::watch_contact(const View& view) {
     note_cut_off(since);
   if (!view.completeness.is_level_with_all()) return;
   until_etcd_answers_.reset();
-  settle_before(*view.clock - kFresh, copier_);
+  settle(view, copier_);
 }
 
 }  // namespace mixcast::standby

@@ -21,7 +21,8 @@ class Seals {
     std::span<const Partner> partners;
     const Registrar& registrar;
     const Completeness& completeness;
-    bool ends = false;  // The event is about to.
+    bool ends = false;    // The event is about to.
+    Duration disk_age{};  // As in State.
   };
 
   // `disk` is as disk_id() gives it.
