@@ -2,13 +2,14 @@
 
 #include <sched.h>
 
+#include "base/crypto/hex.h"
 #include "cli/rewind_flags.h"
 #include "cli/role.h"
 #include "cli/settings.h"
 #include "cli/web.h"
 #include "edge/credential_text.h"
-#include "edge/edge_vitals.h"
 #include "edge/revocations.h"
+#include "edge/stages.h"
 #include "host/event_link.h"
 #include "origin/archive/key_file.h"
 
@@ -24,12 +25,17 @@ int usable_cores() {
 }
 
 struct EdgeFlags {
-  EventLink link;
-  std::string credential;
+  // One of each for each stage.
+  std::vector<EventLink> links;
+  std::vector<std::string> credentials;
+  std::vector<std::string> tickets;
+  std::vector<std::string> names;
+  std::vector<double> weights;
+
   std::string public_host;
   EdgeOptions options;
   EdgeConfig config{.shards = usable_cores()};
-  ViewerConfig feeder;
+  std::vector<Stage> stages;
 };
 
 struct CredentialFlags {
@@ -40,34 +46,99 @@ struct CredentialFlags {
   Path data;
 };
 
-Result<> check_credential(EdgeFlags& flags) {
-  const auto credential = read_credential(flags.link.channel, flags.credential);
-  if (!credential) return fail("--credential: {}", credential.error());
-  if (wall_clock() >= credential->certificate.expires) return fail("--credential: it has expired");
-  flags.config.credential = *credential;
+Result<> check_counts(const EdgeFlags& flags) {
+  for (const auto& [flag, count] : {std::pair{"--credential", flags.credentials.size()},
+                                    {"--ticket", flags.tickets.size()},
+                                    {"--stage", flags.names.size()},
+                                    {"--weight", flags.weights.size()}}) {
+    if (count != 0 && count != flags.links.size())
+      return fail("{}: give one for each link, in their order: {}, not {}", flag, flags.links.size(), count);
+  }
+  if (flags.links.empty() || flags.credentials.empty()) return fail("give a link and its --credential");
   return {};
 }
 
-Result<> check_addresses(EdgeFlags& flags) {
-  const auto trackers = flags.link.resolve_trackers();
+Result<> check_public_host(EdgeFlags& flags) {
+  if (flags.public_host.empty()) return {};
+  const auto host = resolve(flags.public_host + ":0");
+  if (!host)
+    return fail("--public-host: '{}' is not a known name, or an address without a port", flags.public_host);
+  flags.config.public_host = *host;
+  return {};
+}
+
+Result<> add_stage(EdgeFlags& flags, std::size_t index) {
+  const EventLink& link = flags.links[index];
+  const auto credential = read_credential(link.channel, flags.credentials[index]);
+  if (!credential) return fail("--credential: {}", credential.error());
+  if (wall_clock() >= credential->certificate.expires) return fail("--credential: it has expired");
+  const auto trackers = link.resolve_trackers();
   if (!trackers) return fail("{}", trackers.error());
-  flags.feeder.channel = flags.link.channel;
-  flags.options.title = percent_decoded(flags.link.title);
-  flags.feeder.trackers = *trackers;
-  if (flags.options.past.origins.empty()) flags.options.past.origins = past::origins_at(flags.link.trackers);
-  if (flags.feeder.ticket.empty()) flags.feeder.ticket = flags.link.ticket;
-  Address& listen = flags.options.listen;
-  if (listen == Address{}) listen = {any_address_for(*trackers).ip, kDefaultPort};
-  if (listen.port == 0 || listen.port + flags.config.shards - 1 > UINT16_MAX)
-    return fail("--listen: {} shards need as many ports in a row, from 1 to 65535", flags.config.shards);
-  flags.config.first_port = listen.port;
-  if (!flags.public_host.empty()) {
-    const auto host = resolve(flags.public_host + ":0");
-    if (!host)
-      return fail("--public-host: '{}' is not a known name, or an address without a port", flags.public_host);
-    flags.config.public_host = *host;
+  if (flags.options.listen == Address{}) flags.options.listen = {any_address_for(*trackers).ip, kDefaultPort};
+
+  Stage stage{.options = flags.options,
+              .config = flags.config,
+              .feeder = {.channel = link.channel, .trackers = *trackers}};
+  if (flags.links.size() > 1) stage.name = to_hex(link.channel).substr(0, 8);
+  if (!flags.names.empty()) stage.name = flags.names[index];
+  if (!flags.weights.empty()) stage.weight = flags.weights[index];
+  stage.config.credential = *credential;
+  stage.options.title = percent_decoded(link.title);
+  if (stage.options.past.origins.empty()) stage.options.past.origins = past::origins_at(link.trackers);
+  stage.feeder.ticket =
+      flags.tickets.empty() || flags.tickets[index].empty() ? link.ticket : flags.tickets[index];
+  for (const Stage& other : flags.stages) {
+    if (other.feeder.channel == link.channel) return fail("an earlier link is for the same channel");
+    if (other.name == stage.name) return fail("--stage: {} is given twice", stage.name);
   }
-  return check_reachable(listen, *trackers);
+  flags.stages.push_back(std::move(stage));
+  return check_reachable(flags.options.listen, *trackers);
+}
+
+Result<> check_stages(EdgeFlags& flags) {
+  for (std::size_t index = 0; index < flags.links.size(); ++index) {
+    if (auto added = add_stage(flags, index); !added)
+      return flags.links.size() == 1 ? added : fail("link {}: {}", index + 1, added.error());
+  }
+  return share_out(flags.stages);
+}
+
+// The environment parts a list at its commas, and so also a link that has several trackers.
+std::vector<EventLink> parse_links(const std::vector<std::string>& pieces) {
+  std::vector<EventLink> links;
+  for (auto piece = pieces.begin(); piece != pieces.end();) {
+    std::string text = *piece++;
+    while (piece != pieces.end() && piece->find("://") >= piece->find('/')) text += "," + *piece++;
+    const auto link = EventLink::parse(text);
+    if (!link) throw CLI::ValidationError{link.error()};
+    links.push_back(*link);
+  }
+  return links;
+}
+
+void add_stage_flags(CLI::App& command, EdgeFlags& flags) {
+  command
+      .add_option_function<std::vector<std::string>>(
+          "link", [&](const auto& pieces) { flags.links = parse_links(pieces); },
+          "The event's link, or one for each of several stages")
+      ->type_name("mixcast://HOST:PORT/CHANNEL")
+      ->required();
+  const auto add_list = [&](const char* flag, auto& values, const char* help, const char* type) {
+    return command.add_option(flag, values, help)->type_name(type)->allow_extra_args(false);
+  };
+  const auto check_name = [](const std::string& name) -> std::string {
+    const auto is_plain = [](unsigned char c) { return std::isalnum(c) != 0 || c == '-' || c == '_'; };
+    return !name.empty() && std::ranges::all_of(name, is_plain) ? "" : "use letters, digits, '-' and '_'";
+  };
+  add_list("--credential", flags.credentials, "From 'mixcast edge-credential'; one for each link", "TEXT")
+      ->required();
+  add_list("--ticket", flags.tickets, "For an event that needs one; one for each link, which may be empty",
+           "JWT");
+  add_list("--stage", flags.names, "The label of a link's metrics; one for each link", "NAME")
+      ->check(check_name);
+  add_list("--weight", flags.weights,
+           "A link's share of the edge; one for each link. By default they are equal", "N")
+      ->transform(decimal(1, 1000));
 }
 
 Result<> check_site(const EdgeOptions& options) {
@@ -118,10 +189,7 @@ Result<> withdraw_credential(const CredentialFlags& flags) {
 void add_edge_command(CLI::App& app) {
   const auto flags = std::make_shared<EdgeFlags>();
   CLI::App& command = *app.add_subcommand("edge", "Admit, start and back up a share of a large audience");
-  add_link(command, flags->link);
-  command.add_option("--credential", flags->credential, "From 'mixcast edge-credential'")
-      ->type_name("TEXT")
-      ->required();
+  add_stage_flags(command, *flags);
   add_capacity_flags(command, flags->config);
   add_address(command, "--listen", flags->options.listen,
               "The first shard's UDP address; the others take the next ports. By default port 7800");
@@ -134,17 +202,14 @@ void add_edge_command(CLI::App& app) {
       .add_option("--web-url", flags->options.web_url,
                   "Where browsers reach --web; by default at the public address")
       ->type_name("URL");
-  add_ticket(command, flags->feeder.ticket);
   add_rewind_flags(command, flags->options.past);
   const auto check = [flags] {
-    return check_credential(*flags).and_then([&] { return check_site(flags->options); }).and_then([&] {
-      return check_addresses(*flags);
-    });
+    return check_counts(*flags)
+        .and_then([&] { return check_site(flags->options); })
+        .and_then([&] { return check_public_host(*flags); })
+        .and_then([&] { return check_stages(*flags); });
   };
-  const auto run = [flags](const Report& report) {
-    flags->options.on_status = [&](const EdgeStatus& status) { report(edge_vitals(status)); };
-    return run_edge(flags->options, flags->config, flags->feeder);
-  };
+  const auto run = [flags](const Report& report) { return run_stages(flags->stages, report); };
   make_role(command, {.check = check, .run = run, .when_well = "serving viewers"});
 }
 

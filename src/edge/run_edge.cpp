@@ -13,9 +13,6 @@ namespace {
 
 using tracking::EdgeStanding;
 
-// A page and its stream, for each of a shard's viewers.
-constexpr int kConnectionsPerViewer = 2;
-
 // The feeder's thread. It hands segments to the shards' threads and the web server's.
 class EdgeHost {
  public:
@@ -38,14 +35,8 @@ class EdgeHost {
   }
 
   Result<> open_site() {
-    if (!options_.web.listen) return {};
-    const int wanted = kConnectionsPerViewer * config_.viewers_per_shard * config_.shards;
-    auto site =
-        RelaySite::open(channel_, trackers_, *options_.web.listen,
-                        {.is_public = true,
-                         .certificate = options_.web.certificate,
-                         .threads = config_.shards,
-                         .max_connections = std::clamp(wanted, 512, std::max(getdtablesize() * 3 / 4, 512))});
+    if (!options_.server) return {};
+    auto site = RelaySite::open(channel_, trackers_, options_.server, options_.share);
     if (!site) return fail("--web: {}", site.error());
     site_.emplace(std::move(*site));
     site_->offer_past(options_.past);
@@ -58,15 +49,16 @@ class EdgeHost {
       feeder_port_ = {options_.listen.ip, socket.local_address().port};
     });
     while (outcome && !stop_requested()) {
-      outcome = serve(feeder);
+      outcome = serve(feeder).and_then([&] { return standing_; });
       if (!outcome || stop_requested()) break;
       inform(is_drained() ? "drained by the organizer" : "the event has ended; waiting for the next");
-      outcome = idle();
+      outcome = idle().and_then([&] { return standing_; });
       if (!outcome || stop_requested()) break;
       inform("serving again");
       outcome = open_shards();
     }
-    return outcome ? outcome_ : outcome;
+    if (site_) site_->close();
+    return outcome;
   }
 
  private:
@@ -76,13 +68,19 @@ class EdgeHost {
       const auto body = std::make_shared<const Body>(*segment.body());
       for (ShardThread& shard : shards_) shard.add(body, segment.seal_signature());
     };
-    relay.on_stats = [&](const ViewerStats& stats) { take_stock(stats); };
+    Feeder* running = nullptr;
+    relay.on_stats = [&](const ViewerStats& stats) {
+      take_stock(stats);
+      if (!standing_) running->handle_stop(host_now());
+    };
     if (site_) site_->attach(relay);
     relay.wrap = [&](Viewer& viewer) {
       feeder_ = &viewer;
       coordinator_.emplace(host_now(), config_, viewer, registration_);
-      return std::make_unique<Feeder>(viewer, registration_,
-                                      [this](Instant now, bool draining) { survey(now, draining); });
+      auto node = std::make_unique<Feeder>(viewer, registration_,
+                                           [this](Instant now, bool draining) { survey(now, draining); });
+      running = node.get();
+      return node;
     };
     return run_viewer(relay, feeder);
   }
@@ -98,7 +96,7 @@ class EdgeHost {
     registration_.set_report(report);
     IdleFeeder feeder{registration_};
     Loop loop{*socket, feeder};
-    for (const Instant began = host_now(); !feeder.finished();) {
+    for (const Instant began = host_now(); !feeder.finished() && standing_;) {
       loop.turn(kNever);
       tell_status({.report = report, .is_idle = true});
       if (site_) tend_site({}, {});
@@ -158,10 +156,8 @@ class EdgeHost {
     status.is_drained = is_drained();
     if (site_) status.http = site_->stats();
     if (site_) status.past_bytes = site_->load().bulk_bytes;
-    if (status.standing == EdgeStanding::kRevoked || status.standing == EdgeStanding::kExpired) {
-      outcome_ = fail("{}", explain(status.standing));
-      request_stop();
-    }
+    if (status.standing == EdgeStanding::kRevoked || status.standing == EdgeStanding::kExpired)
+      standing_ = fail("{}", explain(status.standing));
     if (options_.on_status) options_.on_status(status);
   }
 
@@ -178,7 +174,7 @@ class EdgeHost {
   Address feeder_port_;
   PageDocuments page_;
   bool site_is_drained_ = false;
-  Result<> outcome_;
+  Result<> standing_;  // Fails once the credential is refused for good.
 };
 
 }  // namespace
@@ -202,7 +198,6 @@ std::string_view explain(EdgeStanding standing) {
 }
 
 Result<> run_edge(const EdgeOptions& options, const EdgeConfig& config, ViewerConfig feeder) {
-  claim_priority();
   feeder.relay_uplink = config.feeder_uplink();
   feeder.wants_seals = true;
   feeder.all_rungs = true;

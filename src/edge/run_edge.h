@@ -1,9 +1,9 @@
 #pragma once
 
+#include "edge/http/shared_server.h"
 #include "edge/http/stream_site.h"
 #include "edge/past/upstream.h"
 #include "edge/shard/coordinator.h"
-#include "platform/http/server.h"
 #include "viewer/run_viewer.h"
 
 namespace mixcast {
@@ -24,8 +24,10 @@ struct EdgeStatus {
 struct EdgeOptions {
   Address listen;  // Of the first shard.
   http::PublicPort web;
-  std::string web_url;  // By default it is made of the public address.
-  std::string title;    // For the watch page, unless the origin tells it.
+  std::shared_ptr<SharedServer> server;  // At that port.
+  double share = 1;                      // Of that server, for this link.
+  std::string web_url;                   // By default it is made of the public address.
+  std::string title;                     // For the watch page, unless the origin tells it.
   past::UpstreamOptions past;
   // Optional. It is called once a second on the caller's thread, and must not block.
   std::function<void(const EdgeStatus&)> on_status;

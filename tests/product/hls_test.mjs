@@ -28,7 +28,7 @@ async function openWithout(show, feature, url) {
 
 const isLive = (page) => until("the page plays", async () => (await page.getAttribute("body", "data-state")) === "live");
 
-test("FFmpeg plays a relay's HLS, picture for picture", () =>
+test("FFmpeg plays a relay's HLS and broadcast's, picture for picture", () =>
   Show.of(async (show) => {
     await show.makeClip("clip.ts", 60);
     await show.broadcast("--input", "clip.ts");
@@ -36,6 +36,11 @@ test("FFmpeg plays a relay's HLS, picture for picture", () =>
     startRelay(show, site);
     await isListed(`http://${site}/live.m3u8`);
     await assertPlays(show, `http://${site}/live.m3u8`);
+
+    const own = `http://${show.origin}:7700/hls/${show.link.split("/").at(-1)}/live.m3u8`;
+    await isListed(own);
+    await assertPlays(show, own);
+    assert.equal((await fetch(`http://${show.origin}:7700/live.m3u8`)).status, 404, "it takes the link");
   }));
 
 test("HLS and the tunnel need the event's ticket", { skip: !hasWasm }, () =>
@@ -52,6 +57,10 @@ test("HLS and the tunnel need the event's ticket", { skip: !hasWasm }, () =>
     for (const url of [playlist, `http://${site}/${chunk}`, `${playlist}?ticket=${await show.ticket("--valid-hours", 0)}`])
       assert.equal((await fetch(url)).status, 403, url);
     await assertPlays(show, `${playlist}?ticket=${ticket}`);
+    const own = `http://${show.origin}:7700/hls/${show.link.split("/").at(-1)}/live.m3u8`;
+    const second = await show.ticket();
+    await isListed(`${own}?ticket=${second}`);
+    assert.equal((await fetch(own)).status, 403);
 
     await isLive(await openWithout(show, "RTCPeerConnection", await show.ticket("--link", show.page)));
     const stranger = await openWithout(show, "RTCPeerConnection", show.page);

@@ -5,12 +5,25 @@
 
 namespace mixcast {
 
+// A player asks for the playlist at least once a chunk.
+constexpr Duration kPlayerGone = 15s;
+constexpr std::size_t kMaxPlayers = 100'000;
+
 PageSite::PageSite(const ChannelId& channel, DoorSocket doors)
     : channel_(channel),
       folder_(fmt::format("/{}/", to_hex(channel))),
       stream_(channel),
       doors_(std::move(doors)) {
   doors_.add(stream_.door());
+  doors_.add(hls_door_);
+  restart_hls();
+}
+
+void PageSite::restart_hls() {
+  hls_ = HlsSite{channel_, fresh_seed()};
+  hls_.set_seat_check([this](const ticket::Ticket& ticket, const Address& opener, Instant until) {
+    return hls_door_.hold(host_now(), ticket, opener, until) != tracking::Door::Standing::kRefused;
+  });
 }
 
 void PageSite::offer_past(std::shared_ptr<past::Source> source) {
@@ -20,8 +33,14 @@ void PageSite::offer_past(std::shared_ptr<past::Source> source) {
 
 void PageSite::set_event(const std::optional<EventState>& event) {
   stream_.set_event(event);
-  if (event && past_) past_->set_event(*event);
-  if (event && event->secrets) doors_.exchange(host_now());
+  if (!event) return;
+  const Beacon& beacon = event->beacon.beacon;
+  if (std::exchange(has_seen_end_, beacon.end.has_value()) && !has_seen_end_) restart_hls();
+  hls_.set_ladder(event->level.ladder);
+  hls_.set_entry({!beacon.tickets, event->secrets ? std::optional{event->secrets->issuer()} : std::nullopt});
+  if (event->secrets) hls_door_.set_secrets(*event->secrets);
+  if (past_) past_->set_event(*event);
+  if (event->secrets) doors_.exchange(host_now());
 }
 
 void PageSite::describe(const PageDetails& details) {
@@ -40,6 +59,7 @@ void PageSite::set_route(const StreamSite::Route& route) {
 void PageSite::tick(Instant now) {
   doors_.exchange(now);
   stream_.tick(now, wall_clock());
+  std::erase_if(hls_players_, [&](const auto& player) { return now - player.second > kPlayerGone; });
   if (past_) past_->tick(now, wall_clock());
 }
 
@@ -54,8 +74,23 @@ http::Response PageSite::respond(const http::Request& request) {
   }
   if (poster_ && request.path == folder_ + "poster")
     return {.type = poster_->type, .shared_body = http::SharedBody{poster_->bytes, poster_}};
-  // Only the watch page's files are built in compressed, and every browser that can run it takes gzip.
-  return http::serve_compressed(request.path.size() <= 1 ? "index.html" : request.path.substr(1));
+  const std::string hls_folder = std::string{kHlsRoot} + folder_.substr(1);
+  if (!request.path.starts_with(hls_folder)) return serve_file(request.path);
+  http::Request within = request;
+  within.path.erase(0, hls_folder.size() - 1);
+  return serve_hls(within);
+}
+
+http::Response PageSite::serve_hls(const http::Request& request) {
+  http::Response response = hls_.respond(host_now(), wall_clock(), request);
+  if (response.status == 200 && hls_players_.size() < kMaxPlayers)
+    hls_players_[{request.from.ip}] = host_now();
+  return response;
+}
+
+// Only the watch page's files are built in compressed, and every browser that can run it takes gzip.
+http::Response PageSite::serve_file(const std::string& path) {
+  return http::serve_compressed(path.size() <= 1 ? "index.html" : path.substr(1));
 }
 
 }  // namespace mixcast

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "edge/http/door_socket.h"
+#include "edge/http/hls_site.h"
 #include "edge/http/page_details.h"
 #include "edge/http/stream_site.h"
 #include "edge/past/site.h"
@@ -10,9 +11,11 @@
 namespace mixcast {
 
 // What `broadcast`, `relay` and `edge` all serve to browsers: the watch page, CHANNEL/event.json, the HTTP
-// stream and the past. Only the web server's tasks may call it.
+// stream, HLS and the past. Only the web server's tasks may call it.
 class PageSite {
  public:
+  static constexpr std::string_view kHlsRoot = "/hls/";  // The channel follows.
+
   PageSite(const ChannelId& channel, DoorSocket doors);
   PageSite(const PageSite&) = delete;
 
@@ -25,12 +28,21 @@ class PageSite {
   void tick(Instant now);
   // The status is 404 for a path that is none of its own.
   [[nodiscard]] http::Response respond(const http::Request& request);
+  // The request's path is within the channel's HLS folder.
+  [[nodiscard]] http::Response serve_hls(const http::Request& request);
+  // One of the page's own, which are the same for every channel.
+  [[nodiscard]] static http::Response serve_file(const std::string& path);
+  // A playlist that has ended cannot go on.
+  void restart_hls();
 
   // "/CHANNEL/". Only those who have the link know it.
   [[nodiscard]] const std::string& folder() const { return folder_; }
   // The members of event.json.
   [[nodiscard]] nlohmann::json& description() { return description_; }
   [[nodiscard]] StreamSite& stream() { return stream_; }
+  [[nodiscard]] HlsSite& hls() { return hls_; }
+  [[nodiscard]] int hls_players() const { return static_cast<int>(hls_players_.size()); }
+  [[nodiscard]] bool has_seen_end() const { return has_seen_end_; }
   [[nodiscard]] DoorSocket& doors() { return doors_; }
   // Null unless it is offered.
   [[nodiscard]] past::Site* past() { return past_.get(); }
@@ -41,6 +53,10 @@ class PageSite {
   nlohmann::json description_ = nlohmann::json::object();
   SharedPoster poster_;
   StreamSite stream_;
+  HlsSite hls_{channel_, fresh_seed()};
+  tracking::Door hls_door_{real_crypto(), channel_, true, fresh_seed()};
+  std::map<Address, Instant> hls_players_;  // By IP address, since HLS tells no two apart.
+  bool has_seen_end_ = false;
   DoorSocket doors_;
   std::unique_ptr<past::Site> past_;
 };

@@ -3,7 +3,6 @@
 #include <future>
 #include <thread>
 
-#include "edge/http/hls_site.h"
 #include "edge/http/net_site.h"
 #include "edge/http/page_site.h"
 #include "platform/os/stop.h"
@@ -13,54 +12,30 @@
 namespace mixcast {
 
 struct RelaySite::Site {
-  // A player asks for the playlist at least once a chunk.
-  static constexpr Duration kPlayerGone = 15s;
-  static constexpr std::size_t kMaxPlayers = 100'000;
-
-  Site(const ChannelId& id, DoorSocket socket)
-      : channel(id), hls(id, fresh_seed()), net(id), page(id, std::move(socket)) {
-    page.doors().add(hls_door);
-    restart_hls();
-  }
-
-  // A playlist that has ended cannot go on.
-  void restart_hls() {
-    hls = HlsSite{channel, fresh_seed()};
-    hls.set_seat_check([this](const ticket::Ticket& ticket, const Address& opener, Instant until) {
-      return hls_door.hold(host_now(), ticket, opener, until) != tracking::Door::Standing::kRefused;
-    });
-  }
+  Site(const ChannelId& id, DoorSocket socket) : channel(id), net(id), page(id, std::move(socket)) {}
 
   ChannelId channel;
-  HlsSite hls;
   NetSite net;
-  tracking::Door hls_door{real_crypto(), channel, true, fresh_seed()};
-  std::atomic<std::uint16_t> past_port = 0;
   PageSite page;
   StreamSite& stream = page.stream();
-  std::map<Address, Instant> hls_players;  // By IP address, since HLS tells no two apart.
-  bool has_seen_end = false;
+  std::atomic<std::uint16_t> past_port = 0;
+  bool is_closed = false;
   std::mutex stats_mutex;
   StreamSite::Stats stats;
   std::atomic<bool> has_past = false;
   std::atomic<Instant> replay_heard = kLongAgo;  // When an origin last offered one.
 
   http::Response respond(const http::Request& request) {
+    if (is_closed && !request.path.starts_with(StreamSite::kRoot)) return http::not_found();
     if (request.path.starts_with(NetSite::kRoot)) return net.respond(host_now(), request.path);
     if (auto own = page.respond(request); own.status != 404 || request.path.starts_with(StreamSite::kRoot) ||
-                                          request.path.starts_with(page.folder()))
+                                          request.path.starts_with(page.folder()) ||
+                                          request.path.starts_with(PageSite::kHlsRoot))
       return own;
-    http::Response response = hls.respond(host_now(), wall_clock(), request);
-    if (response.status == 200 && hls_players.size() < kMaxPlayers)
-      hls_players[{request.from.ip}] = host_now();
-    return response;
+    return page.serve_hls(request);
   }
 
   void set_event(const std::optional<EventState>& event) {
-    if (event && event->secrets) hls_door.set_secrets(*event->secrets);
-    if (event && std::exchange(has_seen_end, event->beacon.beacon.end.has_value()) && !has_seen_end)
-      restart_hls();
-    if (event) hls.set_ladder(event->level.ladder);
     page.set_event(event);
     set_edition(event ? edition_of(event->beacon.beacon) : 0);
   }
@@ -79,34 +54,40 @@ struct RelaySite::Site {
   void tick(Instant now) {
     page.tick(now);
     if (page.past() != nullptr) note_past(page.past()->store());
-    std::erase_if(hls_players, [&](const auto& player) { return now - player.second > kPlayerGone; });
     const std::scoped_lock lock{stats_mutex};
     stats = stream.stats(now);
-    stats.viewers += static_cast<int>(hls_players.size());
+    stats.viewers += page.hls_players();
   }
 };
 
 Result<RelaySite> RelaySite::open(const ChannelId& channel, const std::vector<Address>& trackers,
-                                  const Address& address, const http::ServerOptions& options) {
+                                  std::shared_ptr<SharedServer> server, double share) {
   auto doors = DoorSocket::open(channel, trackers);
   if (!doors) return fail("{}", doors.error());
-  const auto site = std::make_shared<Site>(channel, std::move(*doors));
-  return http::Server::start(address, std::bind_front(&Site::respond, site), options)
-      .map([&](http::Server server) {
-        return RelaySite{site, std::move(server)};
-      });
+  return RelaySite{std::make_shared<Site>(channel, std::move(*doors)), std::move(server), share};
 }
 
-RelaySite::RelaySite(std::shared_ptr<Site> site, http::Server server)
-    : site_(std::move(site)), server_(std::move(server)) {
-  server_.repeat(StreamSite::kTick, [site = site_] { site->tick(host_now()); });
+RelaySite::RelaySite(std::shared_ptr<Site> site, std::shared_ptr<SharedServer> server, double share)
+    : site_(std::move(site)),
+      server_(std::move(server)),
+      tenant_(&server_->add(site_->channel, share, std::bind_front(&Site::respond, site_))) {
+  server_->http().repeat(StreamSite::kTick, [site = site_, server = server_.get(), tenant = tenant_] {
+    if (site->is_closed) return;
+    site->tick(host_now());
+    server->note_streamed(*tenant, site->stats.bytes_sent);
+  });
+}
+
+void RelaySite::close() {
+  end_streams();
+  server_->http().post([site = site_] { site->is_closed = true; });
 }
 
 void RelaySite::attach(ViewerOptions& relay) {
   relay.on_started = [this](Viewer& viewer) { relay_ = &viewer; };
   relay.on_event = [this, also = relay.on_event](const ViewerEvent& event) {
     if (!std::holds_alternative<Decoded>(event))
-      server_.post([site = site_, event] { site->hls.show(event); });
+      server_->http().post([site = site_, event] { site->page.hls().show(event); });
     if (also) also(event);
   };
   relay.on_verified = [this, also = relay.on_verified](const HeldSegment& segment) {
@@ -120,11 +101,11 @@ void RelaySite::attach(ViewerOptions& relay) {
 }
 
 void RelaySite::set_stream_bandwidth(Rate bandwidth) {
-  server_.post([site = site_, bandwidth] { site->stream.set_bandwidth(bandwidth); });
+  server_->http().post([site = site_, bandwidth] { site->stream.set_bandwidth(bandwidth); });
 }
 
 void RelaySite::offer_past(const past::UpstreamOptions& options) {
-  server_.post([site = site_, options] {
+  server_->http().post([site = site_, options] {
     site->page.offer_past(past::make_upstream(site->channel, options, site->past_port));
   });
 }
@@ -137,16 +118,16 @@ void RelaySite::share_uplink(Rate uplink, Rate used) {
   past_share_ = std::clamp(past_share_ * (load().busy > kMostBusy ? 0.7 : 1.1), 0.01, 1.0);
   const Rate spare = std::max(Rate::kbps(uplink.to_kbps() * kMostOfUplink - used.to_kbps()) * past_share_,
                               past::kLeastBandwidth);
-  server_.limit_bulk_rate(spare);
-  server_.post([site = site_, spare] { site->page.past()->set_bandwidth(spare); });
+  server_->limit_bulk_rate(*tenant_, spare);
+  server_->http().post([site = site_, spare] { site->page.past()->set_bandwidth(spare); });
 }
 
 void RelaySite::set_route(const StreamSite::Route& route) {
-  server_.post([site = site_, route] { site->page.set_route(route); });
+  server_->http().post([site = site_, route] { site->page.set_route(route); });
 }
 
 void RelaySite::describe(const PageDetails& details, int viewers) {
-  server_.post([site = site_, details, viewers] {
+  server_->http().post([site = site_, details, viewers] {
     site->page.describe(details);
     site->past_port = details.past_port;
     site->page.description()["viewers"] = viewers;
@@ -154,27 +135,27 @@ void RelaySite::describe(const PageDetails& details, int viewers) {
 }
 
 void RelaySite::drain() {
-  server_.post([site = site_] {
+  server_->http().post([site = site_] {
     site->stream.drain();
     if (site->page.past() != nullptr) site->page.past()->set_drained(true);
   });
 }
 
 void RelaySite::resume() {
-  server_.post([site = site_] {
+  server_->http().post([site = site_] {
     site->stream.resume();
     if (site->page.past() != nullptr) site->page.past()->set_drained(false);
   });
 }
 
 void RelaySite::end_streams() {
-  server_.post([site = site_] { site->stream.end_streams(); });
+  server_->http().post([site = site_] { site->stream.end_streams(); });
 }
 
 void RelaySite::set_edition(Edition edition) {
-  server_.post([site = site_, edition] {
+  server_->http().post([site = site_, edition] {
     site->set_edition(edition);
-    if (!site->has_seen_end || (edition != 0 && !has_ended(edition))) site->restart_hls();
+    if (!site->page.has_seen_end() || (edition != 0 && !has_ended(edition))) site->page.restart_hls();
   });
 }
 
@@ -186,27 +167,28 @@ StreamSite::Stats RelaySite::stats() const {
 }
 
 void RelaySite::add(const Body& body) {
-  server_.post([site = site_, body, event = relay_->trackers().event_state(host_now())] {
+  server_->http().post([site = site_, body, event = relay_->trackers().event_state(host_now())] {
     site->set_event(event);
     site->stream.add(host_now(), body);
-    site->hls.add(host_now(), body);
+    site->page.hls().add(host_now(), body);
     if (body.header().size != 0) site->net.add(host_now(), body, event ? event->secrets : std::nullopt);
   });
-  server_.ask_again();
+  server_->http().ask_again();
 }
 
 void RelaySite::update(const ViewerStats& stats) {
-  server_.post([site = site_, entry = stats.entry, event = relay_->trackers().event_state(host_now())] {
-    site->hls.set_entry(entry);
-    site->net.set_open(entry.open);
-    site->set_event(event);
-  });
+  server_->http().post(
+      [site = site_, entry = stats.entry, event = relay_->trackers().event_state(host_now())] {
+        site->net.set_open(entry.open);
+        site->set_event(event);
+      });
 }
 
 void RelaySite::see_players_out() {
   const auto wanted = std::make_shared<std::promise<Duration>>();
   std::future<Duration> answer = wanted->get_future();
-  server_.post([site = site_, wanted] { wanted->set_value(site->hls.still_wanted(host_now())); });
+  server_->http().post(
+      [site = site_, wanted] { wanted->set_value(site->page.hls().still_wanted(host_now())); });
   for (const Instant until = host_now() + answer.get(); host_now() < until && !stop_requested();)
     std::this_thread::sleep_for(100ms);
   serve_replay();

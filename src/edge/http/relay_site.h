@@ -1,18 +1,19 @@
 #pragma once
 
 #include "edge/http/page_details.h"
+#include "edge/http/shared_server.h"
 #include "edge/http/stream_site.h"
 #include "edge/past/upstream.h"
-#include "platform/http/server.h"
 #include "viewer/run_viewer.h"
 
 namespace mixcast {
 
-// What a relay or an edge serves over TCP: a PageSite, HLS at /live.m3u8, and the safety net under /net/.
+// What a relay or an edge serves over TCP: a PageSite, its HLS at /live.m3u8 too, and the safety net under
+// /net/.
 class RelaySite {
  public:
   static Result<RelaySite> open(const ChannelId& channel, const std::vector<Address>& trackers,
-                                const Address& address, const http::ServerOptions& options);
+                                std::shared_ptr<SharedServer> server, double share = 1);
 
   // Has the relay feed it. The relay's loop must end before this object moves or goes.
   void attach(ViewerOptions& relay);
@@ -35,20 +36,23 @@ class RelaySite {
   void count_viewers_at_trackers();
   // As of a moment ago. Its `viewers` include those of HLS.
   [[nodiscard]] StreamSite::Stats stats() const;
-  [[nodiscard]] http::Load load() const { return server_.load(); }
+  [[nodiscard]] http::Load load() const { return server_->load(*tenant_); }
+  // For good, while the server goes on for other channels.
+  void close();
   // After the event: serves on until HLS players have had its end and the replay is over, or a stop is
   // requested.
   void see_players_out();
 
  private:
   struct Site;
-  RelaySite(std::shared_ptr<Site> site, http::Server server);
+  RelaySite(std::shared_ptr<Site> site, std::shared_ptr<SharedServer> server, double share);
   void add(const Body& body);
   void update(const ViewerStats& stats);
   void serve_replay();
 
   std::shared_ptr<Site> site_;
-  http::Server server_;
+  std::shared_ptr<SharedServer> server_;
+  SharedServer::Tenant* tenant_;
   Viewer* relay_ = nullptr;
   Rate uplink_;
   double past_share_ = 1;  // Of the spare bandwidth, as far as the CPU allows.

@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "edge/http/page_site.h"
+#include "protocol/mesh/playback/unpacker.h"
 #include "protocol/mesh/segments/layout.h"
 
 namespace mixcast {
@@ -86,6 +87,19 @@ struct WatchPage::Site {
       if (visits.size() < kMaxWaitingVisits) visits.push_back(request.from);
     }
     return page.respond(request);
+  }
+
+  // The origin publishes in order, so HLS needs no playback to wait for.
+  void add(Instant now, const Body& body) {
+    page.stream().add(now, body);
+    page.hls().add(now, body);
+    if (body.header().size == 0) return page.hls().show(Ended{});
+    if (body.rung() != kWholeStream) return;
+    std::deque<ViewerEvent> events;
+    Unpacker unpacker{events};
+    unpacker.play(now, body, {}, now, SwitchReason::kChoice);
+    unpacker.flush(now);
+    for (const ViewerEvent& event : events) page.hls().show(event);
   }
 
   void describe() { page.describe({details.title, begun ? "" : details.starts_at, details.poster}); }
@@ -179,7 +193,7 @@ void WatchPage::set_event(const std::optional<EventState>& event) {
 }
 
 void WatchPage::add(const Body& body) {
-  server_.post([site = site_, body] { site->page.stream().add(host_now(), body); });
+  server_.post([site = site_, body] { site->add(host_now(), body); });
   server_.ask_again();
 }
 
