@@ -116,7 +116,7 @@ function leave() {
 const hlsSites = () => (HlsPlayer.available() && screen.event.fallbacks) || [];
 
 function startHls() {
-  hls = new HlsPlayer(hlsSites(), ticket);
+  hls = new HlsPlayer(hlsSites(), link.id, ticket);
   screen.player.use(hls);
   screen.showWay("plain");
 }
@@ -132,7 +132,7 @@ async function considerHls() {
   const isLastResort = () => !hls && endedAt === null && !hasConnected;
   if (!isLastResort() || performance.now() - hlsTriedAt < HLS_AFTER_MS) return;
   hlsTriedAt = performance.now();
-  const answers = await Promise.all(hlsSites().map((site) => HlsPlayer.find(site, ticket)));
+  const answers = await Promise.all(hlsSites().map((site) => HlsPlayer.find(site, link.id, ticket)));
   if (isLastResort() && answers.some(({ url }) => url)) startHls();
 }
 

@@ -9,8 +9,8 @@ export class HlsPlayer extends VideoPlayer {
   static available = () => document.createElement("video").canPlayType("application/vnd.apple.mpegurl") !== "";
 
   // The playlist's address, or else a status that says why there is none.
-  static async find(relay, ticket) {
-    const query = ticket ? `?ticket=${encodeURIComponent(ticket)}` : "";
+  static async find(relay, channel, ticket) {
+    const query = `?${new URLSearchParams({ channel, ...(ticket && { ticket }) })}`;
     try {
       const answer = await fetch(`${relay.replace(/\/?$/, "/")}live.m3u8${query}`);
       return answer.ok ? { url: answer.url } : { state: answer.status === 403 ? "refused" : "retrying", reason: await answer.text() };
@@ -24,11 +24,11 @@ export class HlsPlayer extends VideoPlayer {
   #closed = false;
 
   // It keeps trying, each relay in turn.
-  constructor(relays, ticket) {
+  constructor(relays, channel, ticket) {
     super();
     let turn = Math.floor(Math.random() * relays.length);
     const attempt = async () => {
-      const { url, ...status } = await HlsPlayer.find(relays[turn++ % relays.length], ticket);
+      const { url, ...status } = await HlsPlayer.find(relays[turn++ % relays.length], channel, ticket);
       if (this.#closed) return;
       this.stop();
       [this.#url, this.#status] = [url, url ? { state: "live" } : status];
