@@ -21,4 +21,8 @@ FFmpeg 9 sent 10 s at 2 Mbit/s, with marks in picture and audio. One run each:
 We had sent compound packets, as RFC 3550 asks, and Chromium heeded them. FFmpeg resent nothing until the NACK came alone (RFC 5506).
 FFmpeg also warns that it could not read the answer to its DELETE. We guessed that it wanted a body, and were wrong.
 
+**Our first congestion feedback named no source, and Chromium ignored it.** The test's small picture passed all the same, but a busy 480p picture fell to 30 kbit/s
+within 9 s. With the video's source named, Chromium reaches 1.4 to 1.7 Mbit/s in 3 s (two runs). By default it then shrank that picture to 180p; with
+`maintain-resolution` it stayed at 480p and 1.8 Mbit/s.
+
 The fuzzers `sdp` and `rtp` ran for 40 s each (143,449 and 166,635 runs), and found nothing.

@@ -70,7 +70,8 @@ class WhipReceiver : public ::testing::Test {
   Receiver receiver{now,
                     {.sections = {{.kind = "video", .payload_type = kVideo, .rtx_payload_type = kRtx},
                                   {.kind = "audio", .payload_type = kAudio}},
-                     .takes_lone_feedback = true}};
+                     .takes_lone_feedback = true,
+                     .transport_number_id = 3}};
   std::vector<int> pictures;
   Duration picture_time{};
   Duration audio_time{};
@@ -120,6 +121,19 @@ TEST_F(WhipReceiver, BFramesAreRefusedByName) {
   receiver.handle_rtp(now, rtp(kVideo, kFirstSequence + 6, -16'000, {1, 0x88}));
   const auto frames = receiver.poll_frames(now);
   EXPECT_THAT(frames ? "" : frames.error(), HasSubstr("B-frames"));
+}
+
+TEST_F(WhipReceiver, CongestionFeedbackNamesTheVideosSourceAndEachArrival) {
+  for (const std::uint8_t number : {7, 9}) {
+    Bytes packet = rtp(kVideo, number, 0, {0xbe, 0xde, 0, 1, 0x31, 0, number, 0});
+    packet[0] |= 0x10;
+    receiver.handle_rtp(now += 1ms, packet);
+  }
+  // Three packets from number 7, after 56,250 times 64 ms. The second is missing, and the others take 1 ms
+  // each.
+  const Bytes expected{0x8f, 205, 0, 6,    0,    0, 0,    1, 0, 0, 0, kVideo, 0, 7,
+                       0,    3,   0, 0xdb, 0xba, 0, 0xe2, 0, 0, 4, 0, 4,      0, 0};
+  EXPECT_FALSE(std::ranges::search(ByteView{receiver.poll_feedback(now).back()}, expected).empty());
 }
 
 }  // namespace

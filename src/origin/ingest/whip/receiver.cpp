@@ -118,8 +118,8 @@ std::vector<Bytes> Receiver::poll_feedback(Instant now) {
     for (Track* track : {&video_, &audio_}) track->reception.write_report(now, reports);
     next_report_ = now + kReportPeriod;
   }
-  if (now >= next_arrivals_) {
-    arrivals_.write(reports);
+  if (const auto source = video_.reception.source(); source && now >= next_arrivals_) {
+    arrivals_.write(*source, reports);
     next_arrivals_ = now + kArrivalsPeriod;
   }
   std::vector<Bytes> packets{std::move(nack), std::move(request), std::move(reports)};

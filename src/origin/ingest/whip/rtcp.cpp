@@ -100,7 +100,7 @@ void Arrivals::note(Instant now, std::uint16_t transport_number) {
     arrivals_.try_emplace(number, now);
 }
 
-void Arrivals::write(Bytes& out) {
+void Arrivals::write(std::uint32_t source, Bytes& out) {
   constexpr int kTwoBitVector = 0xc000;
   constexpr int kLargeDelta = 2;
   constexpr int kPerVector = 7;
@@ -109,7 +109,7 @@ void Arrivals::write(Bytes& out) {
   const std::int64_t end = next_.emplace(std::min(arrivals_.rbegin()->first + 1, first + kMostArrivals));
   const std::int64_t reference = arrivals_.begin()->second.time_since_epoch() / kReferenceStep;
   Bytes body;
-  put(body, 4, 0);  // It is about no one source.
+  put(body, 4, source);
   put(body, 2, first);
   put(body, 2, end - first);
   put(body, 3, reference);

@@ -50,8 +50,8 @@ void write_empty_report(Bytes& out);
 class Arrivals {
  public:
   void note(Instant now, std::uint16_t transport_number);
-  // Nothing if none has come since the last time.
-  void write(Bytes& out);
+  // Nothing if none has come since the last time. Chromium ignores it unless it names one of its own sources.
+  void write(std::uint32_t source, Bytes& out);
 
  private:
   std::optional<std::int64_t> next_;
