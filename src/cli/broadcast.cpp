@@ -112,6 +112,8 @@ Result<> check(BroadcastFlags& flags) {
   }
   if (!options.page.past.cdn.empty() && options.page.past.window == 0s)
     return fail("--rewind-url requires --rewind-s");
+  if (!options.api_token.empty() && !api::is_good_token(options.api_token))
+    return fail("--api-token: use 20 to 128 letters, digits, '-' and '_'");
   if (flags.caps_net && options.page.safety_net.empty())
     return fail("--safety-net-kbps requires --safety-net");
   if (options.origin.listen.port == 0) return fail("--listen: the link needs a fixed port, not 0");
@@ -211,7 +213,11 @@ void add_broadcast_command(CLI::App& app) {
       .add_option("--stream-key", options.stream_key,
                   "RTMP's stream key and SRT's passphrase; by default made from the event's key")
       ->type_name("SECRET");
-  add_address(command, "--control", options.control, "Where the control room is served");
+  add_address(command, "--control", options.control, "Where the control room and the API are served");
+  command
+      .add_option("--api-token", options.api_token,
+                  "The secret of the API and the control room; by default made from the event's key")
+      ->type_name("SECRET");
   add_page_flags(command, options.page);
   add_rewind_flags(command, options.page.past);
   // Real browsers got their first picture in 1.1 to 1.6 s, where they had taken 3.4 to 4. Off, since it needs

@@ -111,6 +111,10 @@ json describe_status(const Call& call, std::size_t samples) {
   status["samples"] = json::array_t(all.end() - static_cast<int>(std::min(samples, all.size())), all.end());
   const auto now = call.controls.store->now();
   status["event"] = describe_event(call.controls, now->settings.event);
+  if (status["event"]["state"] == "starting") {
+    status.update({{"state", "waiting"}, {"badge", "Starting"}});
+    status.erase("standby");
+  }
   status["offers_next"] = call.controls.has_next_event && status["event"]["state"] == "ended";
   status["page"] = describe_page(*now);
   status["distribution"]["edges"] = describe_edges(call.status, *now);

@@ -45,7 +45,7 @@ enum class Phase { kStarting, kOpen, kEnded };
 
 // What the API acts on. It lasts as long as the process.
 struct Controls {
-  const bool has_next_event = false;  // Otherwise the process ends with its event.
+  const bool has_next_event = false;  // Otherwise the process runs only one.
   Webhooks webhooks;
   IngestRemote ingest;
   Orders orders;

@@ -80,8 +80,8 @@ Reply begin_event(const Call& call) {
       return refuse(409, "not_next_event", "the next event is {}", settings.event + 1);
     if (!controls.has_next_event)
       return refuse(
-          409, "exits_at_end",
-          "this server exits with its event, by --exit-at-end or since its input is a file or stdin");
+          409, "no_next_event",
+          "this server runs only one event, by --exit-at-end or since its input is a file or stdin");
     settings.event = id;
     return {};
   };

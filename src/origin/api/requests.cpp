@@ -66,6 +66,8 @@ bool is_moment(const std::string& text) {
 
 bool is_good_stream_key(const std::string& key) { return is_plain(key, 10, 64); }
 
+bool is_good_token(const std::string& token) { return is_plain(token, 20, 128); }
+
 std::optional<WebhookUrl> split_url(const std::string& url) {
   static const std::regex server{
       R"((https?)://([A-Za-z0-9._-]{1,253}|\[[0-9A-Fa-f:.]{2,45}\])(:([1-9]\d{0,4}))?)"};

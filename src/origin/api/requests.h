@@ -15,6 +15,7 @@ inline constexpr std::size_t kMaxTitleCharacters = 200;
 [[nodiscard]] bool is_moment(const std::string& text);
 // SRT sets the length. The rest is so that it can stand in a URL as it is.
 [[nodiscard]] bool is_good_stream_key(const std::string& key);
+[[nodiscard]] bool is_good_token(const std::string& token);
 
 struct WebhookUrl {
   std::string server;  // As http::Client takes it.

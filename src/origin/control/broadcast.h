@@ -18,6 +18,7 @@ struct BroadcastOptions {
   InputPlan plan;
   std::string public_name;  // HOST or HOST:PORT, as viewers reach this machine. Empty is a guess.
   std::string stream_key;   // Empty is one that follows from the event's key.
+  std::string api_token;    // Empty is one that follows from the event's key.
   Address control;
   WatchPageOptions page;
   bool exit_at_end = false;  // Otherwise the page stays, to say that the event has ended.

@@ -87,7 +87,7 @@ Result<Identity> establish_identity(const BroadcastOptions& options) {
         .key = key,
         .stream_key = options.stream_key.empty() ? secret_for(key, "stream key") : options.stream_key,
         .stream_id = secret_for(key, "stream id").substr(0, 12),
-        .control_token = secret_for(key, "control room"),
+        .control_token = options.api_token.empty() ? secret_for(key, "control room") : options.api_token,
         .host = without_port(name),
         .address = *address,
         .link = link,

@@ -38,7 +38,7 @@ Station::Station(const BroadcastOptions& options, const Identity& identity,
                  std::unique_ptr<api::SettingsStore> store)
     : options_(options),
       identity_(identity),
-      controls_{.has_next_event = !options.exit_at_end,
+      controls_{.has_next_event = !options.exit_at_end && options.sources.front().kind != "stdin",
                 .webhooks{options.origin.data / kFolder, identity.key, identity.link.trackers.front()},
                 .store = std::move(store)},
       stream_key_(controls_.store->now()->stream_key) {}
@@ -62,6 +62,7 @@ void Station::note_start(const std::string& page_link) {
 // Partners give the message one id, so that a receiver takes it once.
 void Station::note_end(SegmentId last_end) {
   controls_.phase = api::Phase::kEnded;
+  if (!options_.origin.standby.partners.empty()) ended_at_ = host_now();
   controls_.store->note_end([this, last_end] {
     const auto now = controls_.store->now();
     const HighWater stored = read_high_water(options_.origin.data).value_or(HighWater{});
@@ -84,9 +85,14 @@ void Station::note_end(SegmentId last_end) {
   });
 }
 
+// After the end the primary serves viewers their last seconds, while a standby has left already. If that
+// began the next event sooner, it would do so alone, and the primary would tell the new viewers that the
+// event has ended.
 bool Station::is_behind() const {
+  const Duration playing_out = options_.config.event.delay.value_or(kMaxDelay) + 500ms;
   const auto now = controls_.store->now();
-  return now->settings.event > now->own_event && !now->settings.has_ended();
+  return controls_.has_next_event && host_now() - ended_at_ >= playing_out &&
+         now->settings.event > now->own_event && !now->settings.has_ended();
 }
 
 void Station::move_on() {

@@ -18,7 +18,8 @@ class Station {
   void note_start(const std::string& page_link);
   // That event's end is in the archive. Its segments lie above `last_end`. It does not block.
   void note_end(SegmentId last_end);
-  // Whether a script, the control room or a partner has begun a later event than this server's.
+  // Whether a script, the control room or a partner has begun a later event than this server's, and its time
+  // has come.
   [[nodiscard]] bool is_behind() const;
   void move_on();
 
@@ -38,6 +39,7 @@ class Station {
   const Identity& identity_;
   api::Controls controls_;
   std::optional<ControlRoom> room_;
+  Instant ended_at_ = kLongAgo;
   bool has_started_ = false;
   std::string stream_key_;  // That mixcast-ingest has. Only for the store's thread.
   std::mutex addresses_mutex_;
