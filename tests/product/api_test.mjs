@@ -96,7 +96,9 @@ describe("one server", { concurrency: true }, () => {
     await api.ok("PATCH", "page", { starts_at: null });
     await server.stop("SIGKILL");
 
-    [api] = await start(show, "--title", "Another flag");
+    const withOldToken = api;
+    [api] = await start(show, "--title", "Another flag", "--api-token", "a-token-of-our-own-choice");
+    assert.equal(await withOldToken.refusal("GET", "page"), "unauthorized");
     assert.deepEqual([await api.get("page"), await api.get("stream-key")], [{ title: "Another flag", starts_at: null, poster: null }, { key: NEW_KEY }]);
   });
 

@@ -1,0 +1,42 @@
+#!/bin/bash
+# Runs one stage's matches through the API. It needs curl, jq and FFmpeg, which stands in for the encoder.
+#
+#   TOKEN=... matchday.sh API [STANDBY_API] < schedule
+#
+# Each line of the schedule has a video file and a title. For each match it prints the recording's number and the title.
+set -euo pipefail
+servers=("$@")
+
+# ask SERVER METHOD PATH [JSON]. Every request is safe to repeat.
+ask() {
+  local answer
+  answer=$(curl -sS --fail-with-body --retry 5 --retry-connrefused --oauth2-bearer "$TOKEN" -X "$2" ${4:+--json "$4"} "$1/$3") ||
+    { echo "$2 $3: $answer" >&2; return 1; }
+  tail -n 1 <<<"$answer"
+}
+
+# reach STATE METHOD PATH. One server passes an order on to the other, but only each can say that it has carried it out.
+reach() {
+  for server in "${servers[@]}"; do
+    while event=$(ask "$server" "$2" "$3") || exit; [ "$(jq -r .state <<<"$event")" != "$1" ]; do sleep 1; done
+  done
+}
+
+while read -r video title; do
+  id=$(ask "$1" GET status | jq '.event | if .state == "ended" then .id + 1 else .id end')
+  ask "$1" PATCH page "$(jq -n --arg title "$title" '{$title}')" >/dev/null
+  reach open PUT "events/$id"
+
+  # A key for each match keeps the last match's crew off the air.
+  key=$(od -An -N12 -tx1 /dev/urandom | tr -d ' ')
+  outputs=
+  for server in "${servers[@]}"; do
+    ask "$server" PUT stream-key "{\"key\": \"$key\"}" >/dev/null
+    rtmp=$(ask "$server" GET status | jq -r '.addresses[] | select(.label == "OBS server").text')
+    outputs+="${outputs:+|}[f=flv:onfail=ignore]$rtmp/$key"
+  done
+  ffmpeg -nostdin -v error -re -i "$video" -map 0 -c copy -tag:v 7 -tag:a 10 -f tee "$outputs"
+
+  reach ended POST "events/$id/end"
+  echo "$(jq .recording <<<"$event") $title"
+done
