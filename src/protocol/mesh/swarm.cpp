@@ -137,7 +137,7 @@ void Swarm::handle_status(Instant now, const Neighbor& from, const wire::Status&
     store_.hear_pace(status.offer.stream_rate, status.offer.interval);
   if (live_edge_ == 0 && from.has_stream()) {
     live_edge_ = from.holdings.newest + 1;
-    edge_born_ = now - from.offer.decode_age - from.path.one_way();
+    edge_born_ = now - from.offer.decode_age - from.path.one_way() - from.path.liveness().queued();
     keyframe_lead_ = from.holdings.since_keyframe != UINT8_MAX ? from.holdings.since_keyframe + 1 : 0;
   }
   player_.note_holdings(now, *this, from);
@@ -222,10 +222,9 @@ SegmentId Swarm::first_born_since(Instant time) const {
 
 SegmentId Swarm::first_keyframe(Instant born) const {
   if (live_edge_ == 0) return wire::kNoEnd;
-  if (born == kNever) return live_edge_ - keyframe_lead_;
-  for (const auto& [id, segment] : store_.from(0)) {
-    if (segment->header().keyframe && std::chrono::abs(segment->born() - born) < kBirthDoubt) return id;
-  }
+  const Instant advertised = edge_born_ - (keyframe_lead_ - 1) * store_.interval();
+  if (born == kNever || (keyframe_lead_ > 0 && std::chrono::abs(advertised - born) < 2 * kBirthDoubt))
+    return live_edge_ - keyframe_lead_;
   return live_edge_ - store_.segments_in(std::max<Duration>(edge_born_ - born + kBirthDoubt, 0ms));
 }
 

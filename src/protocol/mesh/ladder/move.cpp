@@ -1,5 +1,6 @@
 #include "protocol/mesh/ladder/move.h"
 
+#include "protocol/mesh/ladder/switch_points.h"
 #include "protocol/mesh/tuning.h"
 
 namespace mixcast {
@@ -47,24 +48,39 @@ Move::Progress Move::advance(Instant now, const Playback& playback) {
   return proven ? Progress::kReady : Progress::kApproaching;
 }
 
-Move::Progress Move::advance_cut_over(Instant now, const Playback& playback) {
-  for (const auto& [serial, piece] : swarm_->store().from(0)) {
-    if (!cut_ && piece->header().keyframe && piece->born() > began_) cut_ = {serial, piece->born()};
+// A step down does not wait for the new rung to show a switch point, and takes a past one if there is time.
+Instant Move::find_cut(Instant now, const Playback& playback) const {
+  const bool climbs = reason_ == SwitchReason::kRoom;
+  const Instant in_reach = playback.last_switch_point_in_reach();
+  if (!climbs && in_reach != kNever && in_reach + playback.delay() - now >= kRungFetch) return in_reach;
+  for (const auto& [serial, piece] :
+       climbs ? swarm_->store().from(0) : playback.store().from(playback.cursor())) {
+    if (piece->header().keyframe &&
+        piece->born() > std::min(began_, climbs ? kNever : now - playback.delay() + kRungFetch))
+      return piece->born();
   }
-  if (!cut_) return now - began_ > 2 * kLongestApproach ? Progress::kFailed : Progress::kApproaching;
+  return kNever;
+}
+
+Move::Progress Move::advance_cut_over(Instant now, const Playback& playback) {
+  if (cut_ == kNever && swarm_->live_edge() != 0) cut_ = find_cut(now, playback);
+  if (cut_ == kNever) return now - began_ > 2 * kLongestApproach ? Progress::kFailed : Progress::kApproaching;
   const bool lasts = reason_ != SwitchReason::kRoom || swarm_->lanes().supplied();
-  if (swarm_->store().last_in_row(cut_->serial) != nullptr && lasts) return Progress::kReady;
+  const HeldSegment* first = swarm_->store().find(switch_point_in(*swarm_, cut_));
+  const bool has_come = lasts && first != nullptr && first->header().keyframe && first->body();
   // To go back takes about as long as to go on, so it does that only if the new rung has no places.
-  const Duration patience = lasts ? playback.delay() + tuning::kLiveAge : playback.delay() / 2;
-  return now - cut_->born > patience ? Progress::kFailed : Progress::kApproaching;
+  const Duration patience =
+      lasts ? playback.delay() + (flees_ ? 2 : 1) * tuning::kLiveAge : playback.delay() / 2;
+  if (!has_come && now - cut_ > patience) return Progress::kFailed;
+  return lasts ? Progress::kReady : Progress::kApproaching;
 }
 
 void Move::limit(Instant now, Situation& situation) const {
-  if (reason_ == SwitchReason::kRoom && !cut_) situation.broken_lane = SeatUse::kLane;
+  if (reason_ == SwitchReason::kRoom && cut_ == kNever) situation.broken_lane = SeatUse::kLane;
   situation.first_wanted =
       swarm_->first_born_since(wanted_since(now, std::max(situation.playout, tuning::kLiveAge)));
-  if (cut_) {
-    situation.first_wanted = situation.live_edge = cut_->serial;
+  if (cut_ != kNever) {
+    situation.first_wanted = situation.live_edge = switch_point_in(*swarm_, cut_);
   } else if (style_ == Style::kCutOver) {
     situation.lanes = lanes_from(first_lane_, 1);
     situation.first_wanted = wire::kNoEnd;
@@ -78,9 +94,10 @@ void Move::limit(Instant now, Situation& situation) const {
 }
 
 void Move::limit_old(const Store& old, Situation& situation) const {
-  if (!cut_) return;
+  if (cut_ == kNever) return;
+  if (flees_) situation.lanes = 0;
   for (const auto& [serial, piece] : old.from(0)) {
-    if (!piece->header().keyframe || piece->born() < cut_->born - kSameBirth) continue;
+    if (!piece->header().keyframe || piece->born() < cut_ - Playback::kSameBirth) continue;
     situation.end_wanted = serial;
     situation.lanes = 0;
     return;

@@ -19,6 +19,9 @@ constexpr Duration kReserveKept = 6s;
 // With a hole of this age, the watched rung does not come as it should.
 constexpr Duration kBehind = tuning::kLiveAge + tuning::kTwoTries;
 
+// For a withdrawal to reach the suppliers, and for a full buffer to empty.
+constexpr Duration kDraining = 700ms;
+
 // One fewer will do if the pieces are late already.
 constexpr int kSureWindows = 3;
 // With so much upload a viewer earns the top rung, and can carry a lower one.
@@ -28,17 +31,6 @@ constexpr double kTopStreamsWorthFinding = 2;
 constexpr Duration kRoughPeak = 550ms;
 
 double luck_of(PeerId self) { return Random{static_cast<std::uint64_t>(self)}.unit(); }
-
-// Its serial is a guess until a packet of it comes. Pieces differ in length, so the guess may be too late.
-SegmentId switch_point_in(const Swarm& swarm, Instant born) {
-  const SegmentId guess = swarm.first_keyframe(born);
-  const auto held = swarm.store().from(0);
-  if (held.empty() || held.front().id > guess) return guess;
-  const HeldSegment& oldest = *held.front().segment;
-  if (oldest.born() < born || (oldest.header().keyframe && oldest.born() - born < Move::kSameBirth))
-    return guess;
-  return held.front().id - swarm.store().segments_in(oldest.born() - born + Move::kSameBirth) - 1;
-}
 
 // A Move or a Carrier.
 template <typename Holder>
@@ -81,6 +73,9 @@ void Switcher::steer(Instant now, Playback& playback, Joiner& joiner) {
     playback.move_to(watched_->store(), jumped_for_);
     follow_playback(now, playback, joiner);
   }
+  // It has played past the switch point that it was fetching.
+  if (rejoins_at_ != kNever && playback.played_at() - playback.delay() > rejoins_at_ + Playback::kSameBirth)
+    rejoins_at_ = played_ != &watched_->store() ? escape(now, playback).from : kNever;
   if (!keeps_all_) tidy(now, playback);
 }
 
@@ -175,9 +170,10 @@ void Switcher::choose(Instant now, const Level& level, Playback& playback, Joine
   if (moves || chooser_.troubled()) reserve_until_ = begun ? now + kReserveKept : kLongAgo;
   playback.set_reserve(now < reserve_until_ ? kReserve : 0ms);
 
-  const bool can_stay = valid && begun && played_ == &watched_->store() && !choice.at_once;
-  if (moves && !can_stay) return jump(now, choice, playback, joiner);
-  if (move_ && facts.approached != choice.rung) withdraw(now, "unwanted");
+  const bool can_stay = valid && begun && played_ == &watched_->store();
+  const bool flees = moves && can_stay && choice.at_once && flee(now, choice, playback);
+  if (moves && (!can_stay || choice.at_once) && !flees) return jump(now, choice, playback, joiner);
+  if (move_ && move_->swarm().rung() != choice.rung) withdraw(now, "unwanted");
   const bool prepared =
       choice.reason != SwitchReason::kRoom || (playback.has_reserve() && !downlink_.strained());
   if (moves && !move_ && prepared) begin_move(now, choice, level);
@@ -189,7 +185,8 @@ void Switcher::choose(Instant now, const Level& level, Playback& playback, Joine
 void Switcher::watch_downlink(Instant now, const Level& level, bool behind) {
   if (const auto reading = downlink_.take(); reading && (behind || reading->windows >= kSureWindows)) {
     MIXCAST_TRACE("downlink.full", {"kbps", reading->bandwidth.to_kbps()}, {"drops", reading->drops});
-    chooser_.note_downlink(now, reading->bandwidth, reading->drops);
+    bandwidth_ = reading->bandwidth;
+    chooser_.note_downlink(now, bandwidth_, reading->drops);
   }
   if (!downlink_.strained()) return;
   const auto fills = [&](const Swarm& swarm, double part) {
@@ -219,15 +216,38 @@ bool Switcher::falls_behind(Instant now, const Playback& playback) const {
   return now - hole > kBehind && hole > playback.calm_since();
 }
 
+Escape Switcher::escape(Instant now, const Playback& playback) const {
+  const double slowness = playback.store().stream_rate().to_kbps() / std::max(bandwidth_.to_kbps(), 1.0);
+  return plan_escape(now, playback, slowness, host_.table->clock.own_delay(now));
+}
+
+bool Switcher::flee(Instant now, RungChooser::Choice choice, const Playback& playback) {
+  if (choice.reason != SwitchReason::kDownlink) return false;
+  if (move_ && move_->flees()) return move_->swarm().rung() == choice.rung;
+  const Escape escape = this->escape(now, playback);
+  if (escape.way != Escape::Way::kFinish) return false;
+  MIXCAST_TRACE("rung.fled", {"rung", choice.rung}, {"cut_in_ms", escape.from - now});
+  auto swarm = take_swarm(now, choice.rung);
+  leave(move_);
+  leave(carrier_);
+  move_.emplace(now, std::move(swarm), choice.reason, Move::Style::kCutOver).flee_at(escape.from);
+  if (const auto edge = host_.trackers.edge()) move_->swarm().neighbors().dial(now, *edge);
+  host_.table->forget_losses_until(now + kDraining);
+  return true;
+}
+
 void Switcher::jump(Instant now, RungChooser::Choice choice, Playback& playback, Joiner& joiner) {
   MIXCAST_TRACE("rung.jumped", {"rung", choice.rung}, {"reason", name_of(choice.reason)});
   const auto old = watch(now, take_swarm(now, choice.rung), joiner);
   watched_->neighbors().take_servers(now, old->neighbors());
   old->exchange().leave();
+  if (choice.reason == SwitchReason::kDownlink) host_.table->forget_losses_until(now + kDraining);
   leave(move_);
   leave(carrier_);
   jumped_for_ = choice.reason;
-  rejoins_at_ = playback.last_switch_point_in_reach();
+  const Escape escape = this->escape(now, playback);
+  rejoins_at_ = escape.from;
+  playback.wait_at(escape.way == Escape::Way::kBack ? escape.from : kNever);
   playback.aim_at(&watched_->store(), jumped_for_);
 }
 
@@ -238,6 +258,7 @@ void Switcher::begin_move(Instant now, RungChooser::Choice choice, const Level& 
   MIXCAST_TRACE("rung.approached", {"rung", choice.rung}, {"reason", name_of(choice.reason)},
                 {"overlaps", overlaps});
   move_.emplace(now, take_swarm(now, choice.rung), choice.reason, overlaps ? wide : Move::Style::kCutOver);
+  if (const auto edge = host_.trackers.edge(); edge && !climbs) move_->swarm().neighbors().dial(now, *edge);
   if (carrier_) carrier_->set_load(now, Carrier::Load::kDraining);
 }
 
@@ -246,8 +267,9 @@ void Switcher::advance_move(Instant now, Playback& playback, Joiner& joiner) {
   const Move::Progress progress = move.advance(now, playback);
   // The old swarm still repairs, and a picture that waits a moment is better than one that skips.
   if (progress == Move::Progress::kReady) playback.aim_at(&move.swarm().store(), move.reason(), kBehind);
+  playback.wait_at(move.cut());
   if (progress != Move::Progress::kFailed) return;
-  if (move.reason() == SwitchReason::kChoice)
+  if (move.reason() == SwitchReason::kChoice || move.reason() == SwitchReason::kDownlink)
     return jump(now, {move.swarm().rung(), move.reason()}, playback, joiner);
   chooser_.note_failed_move(now);
   withdraw(now, "late");

@@ -4,6 +4,7 @@
 #include "protocol/mesh/ladder/downlink_gauge.h"
 #include "protocol/mesh/ladder/move.h"
 #include "protocol/mesh/ladder/rung_chooser.h"
+#include "protocol/mesh/ladder/switch_points.h"
 #include "protocol/mesh/playback/joiner.h"
 
 namespace mixcast {
@@ -47,6 +48,9 @@ class Switcher {
   void watch_downlink(Instant now, const Level& level, bool behind);
   [[nodiscard]] RungChooser::Facts facts(Instant now, const Level& level, const Playback& playback) const;
   [[nodiscard]] bool falls_behind(Instant now, const Playback& playback) const;
+  [[nodiscard]] Escape escape(Instant now, const Playback& playback) const;
+  // Whether it leaves a rung that overfills the downlink by a Move.
+  bool flee(Instant now, RungChooser::Choice choice, const Playback& playback);
   void jump(Instant now, RungChooser::Choice choice, Playback& playback, Joiner& joiner);
   void begin_move(Instant now, RungChooser::Choice choice, const Level& level);
   void advance_move(Instant now, Playback& playback, Joiner& joiner);
@@ -65,13 +69,15 @@ class Switcher {
   bool keeps_all_;
   RungChooser chooser_;
   DownlinkGauge downlink_;
+  Rate bandwidth_;  // Its last reading that was believed.
   std::unique_ptr<Swarm> watched_;
   std::optional<Move> move_;
   std::optional<Carrier> carrier_;
   std::vector<std::unique_ptr<Swarm>> lower_;  // If it keeps all: those below the top rung, in order.
   const Store* played_;
   SwitchReason jumped_for_{};
-  // After a jump: the birth of the last switch point that playback could still reach without a gap.
+  // After a jump: the birth of the last switch point that playback could still reach without a gap,
+  // or else of the next.
   Instant rejoins_at_ = kNever;
   Instant may_carry_ = kLongAgo;
   Instant reserve_until_ = kLongAgo;

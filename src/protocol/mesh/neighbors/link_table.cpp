@@ -30,6 +30,7 @@ void LinkTable::note_arrival(Instant now, Neighbor& from, ReceiveClock::Arrival 
 void LinkTable::note_losses(std::int64_t count) {
   const auto lost = std::clamp<double>(static_cast<double>(count), 0, 16);
   inbound_loss += (lost - inbound_loss * (lost + 1)) / kLossWindow;
+  if (heard < losses_count_from_) inbound_loss = 0;
 }
 
 void LinkTable::avoid(Instant now, PeerId peer, const std::optional<Address>& address, Duration span) {

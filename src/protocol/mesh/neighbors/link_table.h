@@ -16,6 +16,8 @@ class LinkTable {
   void note_arrival(Instant now, Neighbor& from, ReceiveClock::Arrival arrival);
   // For each datagram: how many before it have turned out missing.
   void note_losses(std::int64_t count);
+  // What overfilled the downlink has been stopped. The losses that show until then were its doing.
+  void forget_losses_until(Instant time) { losses_count_from_ = time; }
   void avoid(Instant now, PeerId peer, const std::optional<Address>& address, Duration span);
   [[nodiscard]] bool avoids(Instant now, const Contact& peer) const;
   [[nodiscard]] Instant suspect_until(const Contact& peer) const;
@@ -45,6 +47,7 @@ class LinkTable {
   };
 
   std::vector<Avoided> avoided_;
+  Instant losses_count_from_ = kLongAgo;
   int arrivals_ = 0;  // That the jitter is the mean of.
 };
 

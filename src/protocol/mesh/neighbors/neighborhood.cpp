@@ -358,6 +358,8 @@ void Neighborhood::enter(Instant now, NeighborId id, const PathHealth& path) {
   by_tag_.insert(std::ranges::upper_bound(by_tag_, tag_of(&neighbor), {}, tag_of), &neighbor);
   MIXCAST_TRACE("neighbor.met", {"peer", peer.id}, {"address", peer.address},
                 {"round_trip_ms", path.round_trip()});
+  // An order that failed in another rung says nothing of this one.
+  entry->neighbor.path.end_back_off();
   back_off(neighbor, table_->suspect_until(peer));
   send_status(neighbor);
 }

@@ -35,6 +35,7 @@ class PathHealth {
   void note_echo(Instant arrived, const wire::Echo& echo);
   [[nodiscard]] std::optional<wire::Missing> poll_lost(Instant now) { return losses_.poll_lost(now); }
   void back_off(Instant until) { backoff_until_ = std::max(backoff_until_, until); }
+  void end_back_off() { backoff_until_ = kLongAgo; }
   void penalize(Duration penalty) { penalty_ = std::max(penalty_, penalty); }
   void note_delivery();
   void tick();

@@ -1,0 +1,75 @@
+#include "protocol/mesh/ladder/switch_points.h"
+
+namespace mixcast {
+namespace {
+
+constexpr Duration kSameBirth = Playback::kSameBirth;
+constexpr Duration kPriceOfSkip = 500ms;
+// The viewer stays behind by as much for over ten times as long.
+constexpr Duration kLongestFinish = 1200ms;
+// Without lanes, pieces that are yet to be born come slowly.
+constexpr Duration kMostUnborn = 300ms;
+// Headers and repairs.
+constexpr double kOverhead = 1.2;
+
+bool is_keyframe(const Store::Entry& entry) { return entry.segment->header().keyframe; }
+
+// The birth of the first after that time. If it has not come, the last two give its distance.
+Instant next_keyframe(const Store& store, Instant after) {
+  std::optional<Instant> last;
+  Duration interval = kMaxDelay;
+  for (const Store::Entry& each : store.from(0)) {
+    if (!is_keyframe(each)) continue;
+    const Instant born = each.segment->born();
+    if (born > after) return born;
+    if (last) interval = born - *last;
+    last = born;
+  }
+  return std::max(last.value_or(after) + interval, after);
+}
+
+}  // namespace
+
+SegmentId switch_point_in(const Swarm& swarm, Instant born) {
+  const auto held = swarm.store().from(0);
+  const SegmentId advertised = swarm.first_keyframe(born);
+  if (born == kNever || held.empty()) return advertised;
+  const auto next = std::ranges::find_if(held, [&](const Store::Entry& each) {
+    return each.segment->born() > born + (is_keyframe(each) ? -kSameBirth : kSameBirth);
+  });
+  // Pieces differ in length, so guesses err to the early side.
+  if (next == held.end()) {
+    const Duration ahead = born - held.back().segment->born() - 2 * kSameBirth;
+    return held.back().id + 1 + swarm.store().segments_in(std::max<Duration>(ahead, 0ms));
+  }
+  const Duration beyond = next->segment->born() - born;
+  const SegmentId least = next != held.begin() ? std::prev(next)->id + 1 : 0;
+  if (beyond <= kSameBirth || least == next->id) {
+    const auto first = std::find_if(next, held.end(), is_keyframe);
+    return first != held.end() ? first->id : held.back().id + 1;
+  }
+  return std::max(least, advertised < next->id
+                             ? advertised
+                             : next->id - swarm.store().segments_in(beyond + 2 * kSameBirth));
+}
+
+Escape plan_escape(Instant now, const Playback& playback, double slowness, Duration queue) {
+  if (!playback.playing()) return {};
+  const Store& store = playback.store();
+  const HeldSegment* last = store.last_in_row(playback.cursor());
+  const Instant in_reach = playback.last_switch_point_in_reach();
+  const Instant held = std::max(last != nullptr ? last->born() : playback.played_at() - playback.delay(),
+                                in_reach != kNever ? in_reach : kLongAgo);
+  const Instant next = next_keyframe(store, held);
+  const auto stall = [&](Instant born, Duration fetch) {
+    return std::max<Duration>(now + fetch - born - playback.delay(), 0ms);
+  };
+  const Duration back = in_reach != kNever ? stall(in_reach, queue + kRungFetch) : Duration::max();
+  const Duration finish = stall(next, from_ms(to_ms(next - held) * slowness * kOverhead) + kRungFetch / 2);
+  const Duration skip = next - held + stall(next, queue + kRungFetch) + kPriceOfSkip;
+  if (back <= std::min(finish, skip)) return {Escape::Way::kBack, in_reach};
+  const bool finishes = next - now < kMostUnborn && finish <= std::min(skip, kLongestFinish);
+  return finishes ? Escape{Escape::Way::kFinish, next} : Escape{Escape::Way::kSkip, std::min(next, now)};
+}
+
+}  // namespace mixcast
