@@ -174,10 +174,11 @@ class OriginHost {
     if (partnership_->gives_up(now)) give_up();
   }
 
+  // A partner that comes after the others have left is there for the next event, which must not wait for us.
   bool stays_for_partners(Instant now) {
-    if (!driver_ || loop_.stopping()) return false;
-    return (publisher_.has_ended() && !driver_->spares().may_leave(now)) ||
-           partnership_->stays_for_copies(now);
+    if (!driver_ || loop_.stopping() || !publisher_.has_ended() || partners_have_left_) return false;
+    partners_have_left_ = driver_->spares().may_leave(now) && !partnership_->stays_for_copies(now);
+    return !partners_have_left_;
   }
 
   [[nodiscard]] bool wants_end() const { return options_.end_requested && options_.end_requested(); }
@@ -222,7 +223,7 @@ class OriginHost {
     if (!driver_ || !partnership_->dismissal()) return;
     if (partnership_->has_own_show()) recorder_.write_end_time(end_time());
     if (const SegmentId last = *partnership_->dismissal(); last != 0) note_end(recorder_.write_end(last));
-    if (outcome_ && partnership_->member().incomplete())
+    if (outcome_ && partnership_->member().may_lack_segments())
       outcome_ =
           fail("the event is over, and this server lacks part of its recording; export it from the partner");
     loop_.stop();
@@ -283,6 +284,7 @@ class OriginHost {
   Instant end_wished_ = kNever;  // With partners. Input that was read by then belongs to the event.
   Instant stop_at_ = kNever;
   bool owes_word_of_end_ = false;
+  bool partners_have_left_ = false;
   Result<> outcome_;
 };
 

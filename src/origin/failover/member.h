@@ -69,6 +69,11 @@ class Member {
   [[nodiscard]] bool incomplete() const {
     return completeness_.incomplete() || !copier_.shelf().notes().cuts_off().empty();
   }
+  // The same, less the doubts that etcd has answered.
+  [[nodiscard]] bool may_lack_segments() const {
+    return completeness_.incomplete() ||
+           std::ranges::count(copier_.shelf().notes().cuts_off(), EventTime{}, &Note::time) > 0;
+  }
   [[nodiscard]] bool notes_are_stored(Instant now) const { return !copier_.awaits_note(now); }
   [[nodiscard]] bool knows_end_at(SegmentId last) const;
   // For catching up. Off the air, the uplinks are free.
