@@ -21,7 +21,7 @@ const isOfAnotherEvent = ({ first, last, ended }, { id, isPlaying }) => (ended &
 
 export class Archive {
   head = NO_HEAD;
-  #refusals = 0; // In a row.
+  #refusals = 0; // Since the last head.
   #servers;
   #link;
   #live;
@@ -74,7 +74,7 @@ export class Archive {
       this.#failures = this.#refusals = 0;
     } catch (error) {
       ++this.#failures;
-      if (error instanceof Refusal) this.#refusals = error.status === 403 ? this.#refusals + 1 : 0;
+      if (error instanceof Refusal && error.status === 403) ++this.#refusals;
     }
     this.#askedAt = uptime();
   }
