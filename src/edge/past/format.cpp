@@ -122,8 +122,10 @@ std::optional<Head> verify_head(const ChannelId& channel, std::string_view file)
   Reader in{bytes_of(file)};
   const auto index = verify_index(channel, kHeadName, in);
   if (!index || in.remaining() > 0) return std::nullopt;
+  // Not every float converts to an integer.
+  const auto is_kept = [](int, json::parse_event_t, const json& value) { return !value.is_number_float(); };
   try {
-    return head_in(json::parse(*index));
+    return head_in(json::parse(*index, is_kept));
   } catch (const json::exception&) {
     return std::nullopt;
   }

@@ -56,7 +56,8 @@ http::Response Site::respond(Instant now, EventTime wall_clock, const http::Requ
 
 http::Response Site::route(Instant now, EventTime wall_clock, const http::Request& request) {
   // An edge drains its live viewers at the end too, but stays for the replay.
-  if (is_drained_ && !(store_.head() && store_.head()->ended)) return {.status = 503, .body = "this server is stopping\n"};
+  if (is_drained_ && !(store_.head() && store_.head()->ended))
+    return {.status = 503, .body = "this server is stopping\n"};
   if (!access_.is_known()) return {.status = 503, .body = "this server has not joined the event\n"};
   const std::string_view path = std::string_view{request.path}.substr(root_.size());
   if (path == kHeadName && !access_.is_open()) return access_.admit(now, wall_clock, request);
