@@ -1,0 +1,83 @@
+// What the API has confirmed holds through the loss of a server, of its disk, and of etcd.
+import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
+import { rmSync } from "node:fs";
+import { join } from "node:path";
+import { describe, it } from "node:test";
+
+import { Api, PNG, Receiver } from "./api.mjs";
+import { Show, until } from "./harness.mjs";
+import { Pair } from "./pair.mjs";
+
+const KEY = "a-new-stream-key";
+const POSTER = Buffer.concat([PNG, randomBytes(300_000 - PNG.length)]);
+
+const story = (name, body) =>
+  it(name, () =>
+    Show.of((show) => {
+      show.atEventEnd = [];
+      const pair = new Pair(show);
+      pair.startEtcd();
+      return body(show, pair);
+    }));
+const start = async (pair, index) => new Api((await pair.start(index, "--no-port-mapping")).control);
+const untilStored = (api, page) => until("etcd takes it", () => api.ok("PATCH", "page", page));
+
+describe("a pair", { concurrency: true }, () => {
+  story("the standby goes on with what the primary confirmed last", async (show, pair) => {
+    await show.makeClip("clip.ts", 60);
+    const apis = [await start(pair, 0), await start(pair, 1)];
+    pair.feed(pair.hosts);
+    await show.watch();
+    const [primary, standby] = await pair.settled();
+    const [first, second] = [apis[primary.index], apis[standby.index]];
+    const receiver = await Receiver.start(show, first);
+    await first.ok("PUT", "poster", POSTER);
+    await first.ok("PUT", "stream-key", { key: KEY });
+    await Promise.all([first.ok("PATCH", "page", { title: "The final" }), second.ok("PATCH", "page", { starts_at: "2099-01-01T00:00Z" })]);
+    const page = await first.ok("PATCH", "page", { title: "The final, 1:0" });
+    await primary.stop("SIGKILL");
+
+    await until("the standby tells that it is on air", () => receiver.messages().some(({ type, data }) => type === "event.on_air" && data.server === `${pair.hosts[standby.index]}:7700`));
+    assert.equal(page.starts_at, "2099-01-01T00:00Z");
+    rmSync(join(show.folder, `data${primary.index}`), { recursive: true });
+    for (const api of [second, await start(pair, primary.index)]) {
+      await until("it has the title", async () => (await api.get("page")).title === page.title);
+      assert.deepEqual([await api.get("page"), await api.get("stream-key"), await api.get("poster")], [page, { key: KEY }, POSTER]);
+    }
+    const { kvs } = await (await fetch(`${pair.etcdUrl}/v3/kv/range`, { method: "POST", body: '{"key":"AA==","range_end":"AA=="}' })).json();
+    assert.ok(kvs.length > 2 && !kvs.some(({ value }) => Buffer.from(value, "base64").includes(KEY)));
+  });
+
+  story("a handover that is repeated at both servers happens once", async (show, pair) => {
+    await show.makeClip("clip.ts", 60);
+    const apis = [await start(pair, 0), await start(pair, 1)];
+    pair.feed(pair.hosts);
+    await show.watch();
+    const [primary, standby] = await pair.settled();
+    const { term } = (await primary.room()).standby;
+    const answers = [apis[primary.index].ok("POST", "handover", { term })];
+    await primary.says(/now the standby/);
+    answers.push(...apis.map((api) => api.ok("POST", "handover", { term })));
+    await Promise.all(answers);
+    await pair.settled();
+    for (const api of apis) assert.equal((await api.ok("POST", "handover", { term })).term, term + 1);
+    assert.equal((await pair.settled())[0], standby);
+    assert.equal(await apis[0].refusal("POST", "handover", { term: term + 2 }), "wrong_term");
+  });
+
+  story("without etcd nothing is confirmed, and an etcd that comes back empty is filled again", async (show, pair) => {
+    const first = await start(pair, 0);
+    await untilStored(first, { title: "Confirmed" });
+    await first.ok("PUT", "poster", PNG);
+    await pair.etcd.stop("SIGKILL");
+    assert.equal(await first.refusal("PATCH", "page", { title: "Refused" }), "etcd_unavailable");
+    const second = await start(pair, 1);
+    assert.equal(await second.refusal("POST", "events/1/end"), "etcd_unavailable");
+
+    rmSync(join(show.folder, "etcd"), { recursive: true });
+    pair.startEtcd();
+    await until("the second server has the title", async () => (await second.get("page")).title === "Confirmed");
+    assert.deepEqual(await second.get("poster"), PNG);
+  });
+});
