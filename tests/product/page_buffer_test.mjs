@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 
 import { Supply } from "../../web/stream/supply.js";
+import { LadderEdge } from "./ladder_world.mjs";
 import { clock, FRAME_MS, World } from "./stream_world.mjs";
 
 const story = (name, tell) => test(name, (context) => tell(new World(context)));
@@ -86,4 +87,11 @@ story("the viewer's files wait until the page has a buffer", async (world) => {
   assert.deepEqual([supply.needsDownlink, world.status.state], [true, "live"]);
   await world.run(4500);
   assert.deepEqual([supply.needsDownlink, supply.isConfined], [false, false]);
+});
+
+story("a joiner whose downlink cannot carry its rung twice takes a lower one, and so does its viewer", async (world) => {
+  const edge = (world.edges.a = Object.assign(new LadderEdge(world), { downlinkKbps: 600 }));
+  world.supply = new Supply({ id: "00", channel: [], options: new URLSearchParams("edge=a") }, ["https://a"], () => {});
+  await world.run(4000);
+  assert.deepEqual([[...edge.streams].map(({ rung }) => rung), world.supply.viewersWish.maxHeight], [[2], 480]);
 });

@@ -206,12 +206,20 @@ export class Supply {
     return rung ? { from: String(next.id), rung } : { [next.rung ? "switch" : "from"]: String(next.id), ...options };
   }
 
+  /** @type {(now: number, rung: number, kbps: number) => void} */
+  #noteBandwidth(now, rung, kbps) {
+    const choice = this.#choice;
+    if (choice.noteBandwidth(now, rung, kbps, this.#splicer.msUntilCut)) this.#overfills = true;
+    const isEarly = !this.#peer && this.#eventHasEdges && now - this.#beganAt < HEAD_START.mostMs && now - this.#firstPictureAt > SLOW_START_MS;
+    if (isEarly && choice.noteBandwidth(now, rung, kbps / 2, Infinity)) this.#narrowHeight = choice.rungs[choice.wanted - 1]?.height ?? 0;
+  }
+
   #steerRung() {
     const { connection } = this.#stream;
     if (!connection?.rung) return;
     const now = uptime();
-    const [kbps, flows] = [connection.downlink.kbps(now), now < this.#sharesLineUntil ? LOADING.flows : 1];
-    if (kbps !== null && this.#choice.noteBandwidth(now, connection.rung, flows * kbps, this.#splicer.msUntilCut)) this.#overfills = true;
+    const kbps = connection.downlink.kbps(now);
+    if (kbps !== null && now >= this.#sharesLineUntil) this.#noteBandwidth(now, connection.rung, kbps);
     this.#choice.advance(now, connection.rung);
     const { wanted, options } = this.#choice;
     this.#overfills &&= wanted > connection.rung;
