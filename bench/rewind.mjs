@@ -6,7 +6,6 @@
 // The page has WebCodecs and WebCrypto, as by HTTPS, unless PLAIN is set.
 import assert from "node:assert/strict";
 import { randomInt } from "node:crypto";
-import { Agent, get } from "node:http";
 
 import { launchChromium } from "../tests/product/browser.mjs";
 import { flowing, startEdge, startViewer } from "../tests/product/edges.mjs";
@@ -15,6 +14,7 @@ import { Internet, isolate } from "../tests/product/internet.mjs";
 import { makeLadder } from "../tests/product/ladder.mjs";
 import { assertPromisesTo, recordEvents } from "../tests/product/promises.mjs";
 import { clickAt, FPS, isIn, lastShown, recordPast, watchPicturesOf } from "../tests/product/rewind.mjs";
+import { rewindAtOnce } from "./rewinders.mjs";
 
 const { HOURS = 3, SEEKS = 20, CROWD = 333 } = process.env;
 const [LENGTH_S, CLIP_S, DELAY_MS, CROWD_MS, ORIGIN_KBPS, EDGE_KBPS] = [HOURS * 3600, 64, 2000, 30_000, 300_000, 100_000];
@@ -64,20 +64,6 @@ async function measureSeeks(page) {
   console.log(`ms to the picture (median / 90% / worst): ${quantiles(cold)} from the origin's archive, ${quantiles(cached)} from the edge's cache`);
 }
 
-// It asks as a page does: for one slice after another, while it holds less than 8 s.
-async function rewinder(folder, head, endAt) {
-  const agent = new Agent({ keepAlive: true });
-  const status = (slot) => new Promise((resolve) => get(`${folder}${head.event}/r0/${slot}`, { agent }, (answer) => answer.resume().on("close", () => resolve(answer.statusCode))).on("error", resolve));
-  const [began, first] = [Date.now(), Math.floor(head.from_ms / 2000) + randomInt(LENGTH_S / 2 - 60)];
-  let got = 0;
-  while (Date.now() < endAt) {
-    if (2000 * got < Date.now() - began + 8000 && (await status(first + got)) === 200) ++got;
-    else await sleep(250);
-  }
-  agent.destroy();
-  return got;
-}
-
 async function measureCrowd(show, internet, { edge, published, origin, host }) {
   const viewers = [];
   while (viewers.length < 10) {
@@ -86,12 +72,10 @@ async function measureCrowd(show, internet, { edge, published, origin, host }) {
   }
   const streams = await Promise.all(Array.from({ length: 10 }, () => flowing(show, edge.url, "confined=1")));
   await sleep(10_000);
-  const folder = `${edge.url}${show.link.split("/").at(-1)}/past/`;
-  const head = JSON.parse(Buffer.from(await (await fetch(`${folder}head`)).arrayBuffer()).subarray(4, -64));
   const [began, before] = [Date.now(), [origin.sentBytes(), host.sentBytes()]];
-  const slices = await Promise.all(Array.from({ length: CROWD }, () => rewinder(folder, head, began + CROWD_MS)));
+  const slices = await rewindAtOnce(show, edge.url, CROWD, CROWD_MS);
   const mbps = [origin, host].map((each, i) => Math.round((each.sentBytes() - before[i]) / 125 / (Date.now() - began)));
-  console.log(`${CROWD} rewound, and got ${slices.reduce((a, b) => a + b)} slices. The origin sent ${mbps[0]} Mbit/s, and the edge ${mbps[1]}`);
+  console.log(`${CROWD} rewound, and got ${slices} slices. The origin sent ${mbps[0]} Mbit/s, and the edge ${mbps[1]}`);
   await sleep(6000);
   const born = new Map(published.of("published").map(({ segment, at }) => [segment, at]));
   const ages = (from, to) => viewers.flatMap((viewer) => viewer.of("decoded").filter(({ at }) => at > from && at < to).map(({ segment, at }) => at - born.get(segment)));

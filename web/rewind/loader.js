@@ -60,7 +60,7 @@ export class Loader {
         continue;
       }
       const { from_ms, to_ms, ended, rungs } = this.#archive.head;
-      const asked = Math.max(slotAt(from_ms), ended ? Math.min(slot, slotAt(to_ms)) : slot);
+      const asked = slot < slotAt(from_ms) ? slotAt(this.#archive.range.fromMs) : Math.min(slot, ended ? slotAt(to_ms) : Infinity);
       const rung = keepsRung || this.#passed.size > 0 ? this.#rung : this.#gauge.choose(rungs, this.#owner.wish());
       try {
         slot = await this.#archive.slice({ rung, slot: asked, signal }, (slice) => this.#read(slice, asked, rung));
