@@ -91,6 +91,7 @@ class Server::Threads {
       for (Worker& worker : workers_) asio::dispatch(worker.context(), [order, &worker] { order(worker); });
     });
   }
+  void limit_bulk_rate(Rate rate) { service_.bulk_rate = rate; }
   [[nodiscard]] const Address& address() const { return service_.address; }
   [[nodiscard]] Load load() const {
     Load all;
@@ -179,10 +180,7 @@ void Server::limit_rate(Rate rate) {
       [each = rate * (1.0 / threads_->count())](Worker& worker) { worker.limit_rate(each); });
 }
 
-void Server::limit_bulk_rate(Rate rate) {
-  threads_->tell_workers(
-      [each = rate * (1.0 / threads_->count())](Worker& worker) { worker.limit_bulk_rate(each); });
-}
+void Server::limit_bulk_rate(Rate rate) { threads_->limit_bulk_rate(rate); }
 
 void Server::ask_again() { threads_->tell_workers(&Worker::ask_again); }
 

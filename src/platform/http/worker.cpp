@@ -221,7 +221,7 @@ Response Worker::respond(Request request) {
 // The client's time runs only while it is the client that we wait for.
 Task Worker::write(Connection& connection, std::string head, std::string_view body,
                    const Response& response) {
-  Pacer& pacer = response.is_bulk ? bulk_pacer_ : pacer_;
+  const Pacer& pacer = response.is_bulk ? bulk_pacer_ : pacer_;
   const ArrivingBody* arriving =
       response.shared_body && !body.empty() ? response.shared_body->arriving : nullptr;
   if (body.size() < pacer.slice() && arriving == nullptr) head += std::exchange(body, {});
@@ -234,7 +234,11 @@ Task Worker::write(Connection& connection, std::string head, std::string_view bo
           co_await wait_for_bytes(connection, *arriving, arriving->bytes.size() - rest.size());
       slice = slice.substr(0, ready);
     }
-    co_await pacer.wait_for_turn(connection, slice.size());
+    if (response.is_bulk) {
+      co_await wait_for_bulk_turn(connection, slice.size());
+    } else {
+      co_await pacer_.wait_for_turn(connection, slice.size());
+    }
     const Instant began = steady_now();
     connection.set_deadline(began + left);
     co_await connection.write(asio::buffer(slice));
@@ -243,6 +247,17 @@ Task Worker::write(Connection& connection, std::string head, std::string_view bo
     places_.touch(&connection);
     rest = slice.size() < rest.size() ? rest.substr(slice.size()) : std::exchange(body, {});
   }
+}
+
+// Workers share the rate by how many connections wait at each.
+Task Worker::wait_for_bulk_turn(Connection& connection, std::size_t bytes) {
+  constexpr Rate kLeastRate = Rate::kbps(100);  // A turn is paid for afterwards, at the rate of that moment.
+  const double share = static_cast<double>(++bulk_waiters_) / ++service_.bulk_waiters;
+  if (const Rate all = service_.bulk_rate; all > Rate{})
+    bulk_pacer_.set_rate(std::max(all * share, kLeastRate));
+  co_await bulk_pacer_.wait_for_turn(connection, bytes);
+  --bulk_waiters_;
+  --service_.bulk_waiters;
 }
 
 Task Worker::serve_stream(std::shared_ptr<Connection> connection, const Response& response,

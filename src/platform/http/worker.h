@@ -18,7 +18,9 @@ struct Service {
   std::size_t max_body_bytes = 0;
   Connection::MakeTransport make_transport;
   Handler handler;
-  std::mutex turn;  // Held while any code of the server's owner runs.
+  std::mutex turn;                    // Held while any code of the server's owner runs.
+  std::atomic<Rate> bulk_rate;        // Zero is no limit.
+  std::atomic<int> bulk_waiters = 0;  // At all workers' pacers.
 };
 
 // One thread's connections, from their first byte to their last. Only that thread may call it.
@@ -28,7 +30,6 @@ class Worker {
 
   void adopt(tcp::socket socket, const Address& caller);
   void limit_rate(Rate rate) { pacer_.set_rate(rate); }
-  void limit_bulk_rate(Rate rate) { bulk_pacer_.set_rate(rate); }
   // See Response::hold.
   void ask_again();
   // From now on its context runs out of work once the connections have ended.
@@ -47,6 +48,7 @@ class Worker {
   Response poll(const Response& awaited);
   Response respond(Request request);
   Task write(Connection& connection, std::string head, std::string_view body, const Response& response);
+  Task wait_for_bulk_turn(Connection& connection, std::size_t bytes);
   Task serve_stream(std::shared_ptr<Connection> connection, const Response& response, std::string head);
 
   Service& service_;
@@ -55,6 +57,7 @@ class Worker {
   std::set<Connection*> held_;  // Their requests wait for a better answer.
   Pacer pacer_;
   Pacer bulk_pacer_;
+  int bulk_waiters_ = 0;
   double handshake_rate_;
   FairRate tls_handshakes_;
   std::atomic<std::uint64_t> bytes_sent_ = 0;
