@@ -290,6 +290,25 @@ TEST_F(HttpLadder, ResumesWithinARungAndEntersAnotherAtASwitchPoint) {
   EXPECT_EQ(open("max_height=360&from=103")->pieces, "2:104 2:106 2:108 ");
 }
 
+TEST_F(HttpLadder, AResumedStreamKeepsItsRungOnlyUpToTheNextSwitchPoint) {
+  add(1, {100, 101, 102, 103, 104, 105});
+  add(2, {100, 102, 104, 106});
+  EXPECT_EQ(open("max_height=360&from=102&was=high")->pieces, "1:102 1:103 2:104 2:106 ");
+}
+
+TEST_F(HttpLadder, StreamsStepDownBeforeTheyFillAnEdge) {
+  add(1, {100});
+  add(2, {100});
+  site_.set_route({.base = kTopRung});
+  site_.set_bandwidth(Rate::kbps(8000));
+  const auto first = open("", 1);
+  wait(StreamSite::kTick);
+  EXPECT_EQ(first->ladder["rung"], 1);
+  const auto second = open("", 2);
+  wait(StreamSite::kTick);
+  EXPECT_EQ(first->ladder["rung"], 2);
+}
+
 TEST_F(HttpLadder, AShortageOfBandwidthCostsQualityBeforeAnybodyIsRefused) {
   add(1, {100});
   add(2, {100});

@@ -11,6 +11,9 @@ constexpr double kOverhead = 1.08;
 constexpr Rate kUsualStream = Rate::kbps(2500);
 // Streams step up only if they then leave this much of the bandwidth, which wanders.
 constexpr double kRoomToClimb = 0.3;
+// Most of an edge's streams are new: each has a backlog, and a crowd's next are on their way. If they stepped
+// down only once the uplink was full, they would lose packets until their next switch point.
+constexpr double kCostAtAnEdge = 1.7;
 
 }  // namespace
 
@@ -19,6 +22,7 @@ void Rungs::fit(std::span<const Wish* const> streams, Rate bandwidth) {
   const auto fits = [&](Rung highest) {
     double kbps = cost(choose({}, highest)).to_kbps();
     for (const Wish* wish : streams) kbps += cost(choose(*wish, highest)).to_kbps();
+    if (base_) kbps *= kCostAtAnEdge;
     return kbps <= bandwidth.to_kbps() * (highest < affordable_ ? 1 - kRoomToClimb : 1);
   };
   Rung highest = kTopRung;

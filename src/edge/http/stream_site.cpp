@@ -156,8 +156,9 @@ tl::expected<StreamSite::Client, http::Response> StreamSite::read_request(
   const Duration age = age_ms ? std::min(*age_ms, oldest / 1ms) * 1ms : Duration::min();
   stream::Cursor cursor{windows_[rung].start(event_->time(now), age)};
   if (first && windows_[rung].reaches_back_to(*first)) {
-    const bool same_rung = from && (rung == kWholeStream || !wish->name.empty());
-    cursor = same_rung ? stream::Cursor{*first, rung} : stream::Cursor{*first};
+    const auto was = find_rung(rungs_.ladder(), option_in(request.query, "was="));
+    const bool goes_on = from && (was || rung == kWholeStream || !wish->name.empty());
+    cursor = goes_on ? stream::Cursor{*first, was.value_or(rung)} : stream::Cursor{*first};
   }
   return Client{.site = site_of({request.from.ip}),
                 .opened = now,

@@ -8,6 +8,7 @@ namespace {
 
 // Two, so that no lane hangs on one viewer.
 constexpr int kRootsPerLane = 2;
+constexpr double kMostBooked = 0.9;  // Of the uplink.
 constexpr int kSpareLinks = 128;
 // DTLS, SCTP and its acknowledgements, statuses and repairs.
 constexpr double kChannelOverhead = 1.12;
@@ -105,7 +106,9 @@ void ShardRelay::set_event(const EventState& event) {
 }
 
 void ShardRelay::update_lending(Instant now, Rate streams, double stream_viewers) {
-  streams_ = streams;
+  // If roots and captive viewers gave way to the streams, their shard would need streams too.
+  const double spare_kbps = capacity().to_kbps() * kMostBooked - lending_.committed().to_kbps();
+  streams_ = std::min(streams, Rate::kbps(std::max(spare_kbps, 0.0)));
   std::set<PeerId> captives;
   for (const Source& source : rungs_) {
     for (const Neighbor* each : source.neighbors.all()) {
