@@ -24,3 +24,24 @@ and the correction below. The three were not measured apart at that size, since 
 
 **A fault of the simulator.** Its edge ran the feeder in the shard's loop, where a real edge gives it a thread and a socket. With the shard's CPU full, the feed came 400 ms late, and the feeder
 cut its own rate to 3 Mbit/s. We first took that cut for the shard's. The feed was still under 100 ms old when the stalls began, so this deepened the collapse and did not start it.
+
+## The opposite collapse
+
+What was left came from the ten seconds in which the edges' lines dropped packets, so that TCP carried 100 to 300 kbit/s. These runs have 1,000 viewers in that copy, and seeds 1 and 2.
+
+| Design | Broke promise 3, a run | Bad minutes | Crowd's start, p99 |
+| --- | --- | --- | --- |
+| As above. A page opens the stream when its viewer's buffer is under 0.5 s | 12 | 3.6% | 4.2 s |
+| The shard leaves the streams 1.3 times their rate | 310 | 77% | 5.2 s |
+| The same, and a page opens no stream for a low buffer | 5.5 | 3.6% | 3.6 s |
+| **No such streams, and the three rules below** | 0.5 | 1.1% | 2.7 s |
+
+We had expected the stream to be the cure for every gap. But streams may take what the shard leaves, and the shard gave way to them. A late mesh then opened streams, which took the line from its roots.
+A stream also brings whole seconds where a repair brings the missing packets. So that rule is gone again; commit 49934968 has it.
+
+- Roots and captive viewers do not give way to streams.
+- A resumed stream was pinned to its rung, since only a named rung could go on between keyframes. With `was` it follows the edge's choice from the next switch point.
+- An edge counts its streams 1.7 times, so they step down before its line is full.
+
+The last row also has [the lossless step down](switching.md), and its event ends 8 s sooner. These parts were not measured apart. Its bitrate was 1,366 kbit/s against 1,448, and servers sent 46% against 44%.
+Keeping lasting use to 45% of an edge's line, in place of 60%, gained nothing more, and cost 120 kbit/s.

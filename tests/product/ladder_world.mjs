@@ -24,7 +24,7 @@ export class LadderEdge extends Edge {
   #now = 0;
 
   async answer(url, signal) {
-    const { change, rung: name, max_height, switch: first } = Object.fromEntries(url.searchParams);
+    const { change, rung: name, max_height, switch: first, was } = Object.fromEntries(url.searchParams);
     const rung = 1 + RUNGS.findIndex((each, i) => (name !== "auto" ? each.name === name : each.height <= (Number(max_height) || Infinity) && i + 1 >= this.base));
     if (change) {
       for (const stream of this.streams) stream.nextRung = rung;
@@ -32,7 +32,7 @@ export class LadderEdge extends Edge {
     }
     const answer = await super.answer(url, signal);
     const stream = [...this.streams].at(-1);
-    Object.assign(stream, { rung, nextRung: rung, next: Number(first ?? stream.next - (stream.next % PER_PIECE)), queue: Buffer.of(), held: [], fullMs: 0 });
+    Object.assign(stream, { rung: 1 + RUNGS.findIndex((each) => each.name === was) || rung, nextRung: rung, next: Number(first ?? stream.next - (stream.next % PER_PIECE)), queue: Buffer.of(), held: [], fullMs: 0 });
     return answer;
   }
 

@@ -43,10 +43,10 @@ for (const [kbps, delayMs] of [[null, 1450], [0, 2000]]) {
   });
 }
 
-story("an edge fills the gap when the viewer starves", async (world) => {
+story("another edge fills the gap when the viewer has lost its own", async (world) => {
   const status = {};
   await joinMesh(world, status);
-  Object.assign(status, { starves: true, unheardMs: 0 });
+  Object.assign(status, { edgeIsLost: true, unheardMs: 0 });
   world.viewer.playAt(null);
   await world.run(5000);
   assertSmooth(world);

@@ -7,7 +7,7 @@ import { AUDIO_RUNG, RungChoice } from "./rung_choice.js";
 import { Splicer } from "./splicer.js";
 
 /**
- * @typedef {{state: string, connected?: boolean, playsStreamed?: boolean, edgeIsLost?: boolean, starves?: boolean, max_upload_kbps?: number | null, unheardMs?: number, neighbors?: number, rungs?: {name: string, height: number}[]}} Status A viewer's, as peer.js has it.
+ * @typedef {{state: string, connected?: boolean, playsStreamed?: boolean, edgeIsLost?: boolean, max_upload_kbps?: number | null, unheardMs?: number, neighbors?: number, rungs?: {name: string, height: number}[]}} Status A viewer's, as peer.js has it.
  * @typedef {Uint8Array & {id: bigint, keyframe: boolean, rung?: number, audioOnly?: boolean, ageMs: number, sentMs: number}} Labeled
  * @typedef {EventTarget & {openVideo(): ReadableStream<Labeled>, takeWhole(rung: number, whole: Uint8Array): void, setDelay(leastMs: number, mostMs: number): void, status: Status}} Peer
  */
@@ -156,7 +156,7 @@ export class Supply {
   steer(mesh) {
     const now = uptime();
     this.#splicer.tick();
-    const fails = this.#isCutOff(mesh) || mesh.starves || this.#splicer.wasFrozen;
+    const fails = this.#isCutOff(mesh) || this.#splicer.wasFrozen;
     if (this.#splicer.playing) this.#firstPictureAt = Math.min(this.#firstPictureAt, now);
     if (mesh.state === "live") this.#meshLiveAt = now;
     if (mesh.state !== "live" || mesh.playsStreamed || fails) this.#meshDownAt = now;
@@ -202,8 +202,8 @@ export class Supply {
   #position() {
     const [next, { options }] = [this.#splicer.wanted, this.#choice];
     if (!next) return options;
-    const rung = next.id !== this.#cutAt && this.#nameOf(next.rung);
-    return rung ? { from: String(next.id), rung } : { [next.rung ? "switch" : "from"]: String(next.id), ...options };
+    const was = next.id !== this.#cutAt && this.#nameOf(next.rung);
+    return was ? { from: String(next.id), was, ...options } : { [next.rung ? "switch" : "from"]: String(next.id), ...options };
   }
 
   /** @type {(now: number, rung: number, kbps: number) => void} */

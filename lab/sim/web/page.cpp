@@ -136,7 +136,7 @@ std::string Page::position(Instant now) const {
   if (!next) return choice_.options();
   const auto [id, rung] = *next;
   if (const auto* same = choice_.find(rung); same != nullptr && id != cut_at_)
-    return fmt::format("from={}&rung={}", id, same->name);
+    return fmt::format("from={}&was={}&{}", id, same->name, choice_.options());
   return fmt::format("{}={}&{}", rung != kWholeStream ? "switch" : "from", id, choice_.options());
 }
 
@@ -226,15 +226,14 @@ void Page::steer(Instant now) {
   }
   if (!last_played_) began_ = now;
   const bool live = now - mesh_played_ <= kLongestSilence;
-  const bool fails = is_cut_off(now) || backing_->starves() || splicer_.was_frozen();
+  const bool fails = is_cut_off(now) || splicer_.was_frozen();
   if (live) mesh_live_ = now;
   if (!live || fails || backing_->is_played(now)) mesh_down_ = now;
   if (!mesh_carries_)
     mesh_carries_ = now - mesh_down_ > (stream_.connected() ? kProven : 0ms) && splicer_.mesh_suffices(now);
   if (mesh_carries_) prepare_return(now);
   if (mesh_carries_ && (fails || now - mesh_live_ > patience_)) {
-    MIXCAST_TRACE("page.mesh_failed", {"starves", backing_->starves()},
-                  {"edge_is_lost", tab_->edge_is_lost(now)});
+    MIXCAST_TRACE("page.mesh_failed", {"edge_is_lost", tab_->edge_is_lost(now)});
     mesh_carries_ = false;
   }
   mesh_carries_ ? stream_.close(now) : stream_.open(now, last_played_ ? 2 : 1);

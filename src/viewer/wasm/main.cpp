@@ -22,7 +22,7 @@ FROM_WORKER(fetch) void worker_fetch(int request, const char* path, std::size_t 
 FROM_WORKER(video) void worker_video(int stream, const std::uint8_t* media, std::size_t size);
 FROM_WORKER(videoEnd) void worker_video_end(int stream);
 FROM_WORKER(status)
-void worker_status(const char* json, std::size_t size, bool plays_streamed, bool edge_is_lost, bool starves);
+void worker_status(const char* json, std::size_t size, bool plays_streamed, bool edge_is_lost);
 FROM_WORKER(event) void worker_event(const char* json, std::size_t size);
 
 // There is one thread, and it never exits.
@@ -165,10 +165,10 @@ class Peer {
   void tend(Instant now) {
     next_tend_ = now + kTendInterval;
     switchboard_.tick(now);
-    const bool needed_stream = needs_stream(now);
+    const bool was_lost = edge_.is_lost(now);
     edge_.tick(now, viewer_, switchboard_);
     stream_.tick(now, edge_.is_lost(now));
-    if (needs_stream(now) && !needed_stream) next_status_ = now;
+    if (edge_.is_lost(now) && !was_lost) next_status_ = now;
     showing_.set_ladder(viewer_.trackers().level().ladder);
     viewer_.set_reaches_browsers(switchboard_.reaches_browsers());
     if (now >= next_stats_) {
@@ -182,13 +182,10 @@ class Peer {
     if (now >= next_status_) tell_status(now);
   }
 
-  [[nodiscard]] bool needs_stream(Instant now) const { return edge_.is_lost(now) || stream_.starves(); }
-
   void tell_status(Instant now) {
     next_status_ = now + kStatusInterval;
     const std::string status = showing_.status_json(now);
-    worker_status(status.data(), status.size(), stream_.is_played(now), edge_.is_lost(now),
-                  stream_.starves());
+    worker_status(status.data(), status.size(), stream_.is_played(now), edge_.is_lost(now));
   }
 
   Viewer viewer_;
