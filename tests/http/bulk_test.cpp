@@ -25,6 +25,14 @@ TEST(Bulk, OneClientGetsTheWholeRateOfManyThreadsAndNoMore) {
   EXPECT_EQ(server.load().bytes_sent, 0U);
 }
 
+TEST(Bulk, AHeldRequestIsHandledAgainWithoutNews) {
+  int handled = 0;
+  const Server server = *Server::start(Address::loopback(0), [&](const Request&) {
+    return ++handled < 3 ? Response{.status = 503, .hold = 1min, .recheck = 1ms} : Response{};
+  });
+  EXPECT_EQ(fetch(server).value_or(Client::Answer{}).status, 200);
+}
+
 TEST(Bulk, AnArrivingBodyIsSentAsItComesAndBrokenOffIfItFails) {
   for (const bool fails : {false, true}) {
     ArrivingBody body{.bytes = std::string(kBytes, 'x'), .ready = kBytes - 1};

@@ -196,7 +196,8 @@ asio::awaitable<Response> Worker::respond_in_time(Connection& connection, const 
   const Instant limit = steady_now() + response.hold;
   while (response.hold > 0ms && connection.is_open() && steady_now() < limit) {
     held_.insert(&connection);
-    co_await connection.sleep_until(response.await ? steady_now() + kAwaitPeriod : limit);
+    co_await connection.sleep_until(response.await ? steady_now() + kAwaitPeriod
+                                                   : std::min(limit, steady_now() + response.recheck));
     held_.erase(&connection);
     response = response.await ? poll(response) : respond(request);
   }
