@@ -135,6 +135,9 @@ TEST_F(PastSite, ATicketBuysAFolderThatAllShareAndThatExpires) {
   EXPECT_EQ(redirection.cache, "no-store");
   EXPECT_EQ(redirection.location, get("head", ticket_of(issuer, "b", 1h)).location);
   EXPECT_EQ(get(redirection.location).status, 200);
+  EXPECT_EQ(get("head", ticket_of(issuer, "a", 1h) + "~2").status, 403) << "another holder has the seat";
+  now += 16s;
+  EXPECT_EQ(get("head", ticket_of(issuer, "a", 1h) + "~2").status, 302);
   const std::string slice = redirection.location.substr(0, 33) + slice_at(0s);
   EXPECT_EQ(get(slice).cache, "public, max-age=600, immutable");
   wall += Access::kFolderPeriod;
@@ -153,6 +156,21 @@ TEST(PastStore, DropsTheLeastRecentlyUsedSlice) {
     EXPECT_LE(store.bytes_held(), kSliceBytes * 7 / 2);
   }
   EXPECT_EQ(source->fetches, 6);
+}
+
+TEST(PastStore, ForgetsAReplayThatNoOriginOffersAnyMore) {
+  struct StoppingSource : CountingSource {
+    Answer fetch_head(const std::string&, const std::stop_token&) override {
+      return ++fetches == 1 ? Answer{Answer::Kind::kFound, "head", false, Head{.ended = true}} : Answer{};
+    }
+  };
+  Store store{std::make_shared<StoppingSource>()};
+  const Instant limit = host_now() + 1min;
+  for (const Instant now : {Instant{0s}, Instant{9s}, Instant{11s}}) {
+    for (; store.head_checked() < now && host_now() < limit; std::this_thread::sleep_for(1ms))
+      store.refresh_head(now, "", 1s);
+    EXPECT_EQ(store.head().has_value(), now < Instant{10s});
+  }
 }
 
 TEST(PastDiskCache, KeepsTheNewestFilesThatFit) {

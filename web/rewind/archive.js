@@ -75,6 +75,7 @@ export class Archive {
     } catch (error) {
       ++this.#failures;
       if (error instanceof Refusal && error.status === 403) ++this.#refusals;
+      if (error instanceof Refusal && error.status === 404 && this.head.ended && this.#failures > 3) this.head = NO_HEAD; // The replay was withdrawn.
     }
     this.#askedAt = uptime();
   }

@@ -40,6 +40,20 @@ std::optional<std::string_view> Access::file_in(EventTime wall_clock, std::strin
   return std::nullopt;
 }
 
+tracking::Door::Standing Access::take_seat(Instant now, const ticket::Ticket& ticket, const Address& site) {
+  if (now - swept_ > kSeatHeld) {
+    swept_ = now;
+    std::erase_if(holders_, [&](const auto& each) { return each.second.until <= now; });
+  }
+  const Holder asker{tracking::holder_of(real_crypto(), ticket, site), now + kSeatHeld};
+  Holder& holder = holders_.try_emplace(ticket.seat, asker).first->second;
+  if (holder.id != asker.id && now < holder.until) return tracking::Door::Standing::kRefused;
+  holder = asker;
+  const auto standing = door_.hold(now, ticket, site, asker.until);
+  if (standing == tracking::Door::Standing::kRefused) holders_.erase(ticket.seat);
+  return standing;
+}
+
 http::Response Access::admit(Instant now, EventTime wall_clock, const http::Request& request) {
   using Standing = tracking::Door::Standing;
   const std::string token = percent_decoded(option_in(request.query, "ticket="));
@@ -47,7 +61,7 @@ http::Response Access::admit(Instant now, EventTime wall_clock, const http::Requ
   if (!checks_.take(now, request.from)) return {.status = 503, .body = "too many tickets at once\n"};
   const auto ticket = ticket::read_ticket(real_crypto(), secrets_->issuer(), channel_, token, wall_clock);
   if (!ticket) return refusal(ticket.error());
-  const Standing standing = door_.hold(now, *ticket, site_of({request.from.ip}), now + kSeatHeld);
+  const Standing standing = take_seat(now, *ticket, site_of({request.from.ip}));
   if (standing == Standing::kRefused) return refusal(ticket::Flaw::kInUse);
   // A folder cannot be taken back, so the trackers answer first.
   if (standing != Standing::kGranted)

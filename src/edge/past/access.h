@@ -4,6 +4,7 @@
 #include "edge/tracker/door.h"
 #include "platform/http/message.h"
 #include "platform/os/system.h"
+#include "protocol/ticket/jwt.h"
 #include "protocol/tracking/event_state.h"
 
 namespace mixcast::past {
@@ -30,8 +31,19 @@ class Access {
   [[nodiscard]] http::Response admit(Instant now, EventTime wall_clock, const http::Request& request);
 
  private:
+  struct Holder {
+    std::uint64_t id = 0;
+    Instant until;
+  };
+
+  // The trackers tell only of other servers' holders.
+  [[nodiscard]] tracking::Door::Standing take_seat(Instant now, const ticket::Ticket& ticket,
+                                                   const Address& site);
+
   ChannelId channel_;
   tracking::Door door_{real_crypto(), channel_, true, fresh_seed()};
+  std::map<std::string, Holder> holders_;  // By seat.
+  Instant swept_ = kLongAgo;
   bool is_open_ = false;
   std::optional<ticket::Secrets> secrets_;
   FairRate checks_{1000, 100ms};  // A fifth of what live viewers may cost.

@@ -10,6 +10,8 @@ using Kind = Answer::Kind;
 constexpr std::size_t kMostFetches = 16;
 constexpr Duration kRetryAfter = 200ms;
 constexpr Duration kProvisionalFor = 5s;
+// An organizer stops the origin to withdraw a replay. During the event, its death must not stop the past.
+constexpr Duration kReplayOutlastsOrigin = 10s;
 constexpr std::size_t kEntryOverhead = 512;
 constexpr int kNiceness = 5;
 
@@ -36,6 +38,7 @@ void Store::refresh_head(Instant now, const std::string& folder, Duration most_a
       head_ = std::move(answer.head);
       head_file_ = std::make_shared<const std::string>(std::move(answer.file));
     }
+    if (head_ && head_->ended && now - head_heard_ > kReplayOutlastsOrigin) head_.reset();
   }
   if (head_fetch_.valid() || now - head_asked_ < most_age) return;
   head_asked_ = now;

@@ -109,7 +109,7 @@ class Upstream final : public Source {
     const auto found = std::ranges::find(idle_.rbegin(), idle_.rend(), origin, &Idle::origin);
     if (found != idle_.rend()) return std::move(found->client);
     lock.unlock();
-    auto client = http::Client::open(origin, {});
+    auto client = http::Client::open(origin, {.checks_server = false});
     return client ? std::make_unique<http::Client>(std::move(*client)) : nullptr;
   }
 

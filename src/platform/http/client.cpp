@@ -81,8 +81,8 @@ class Client::Connection {
       : authority_(std::move(authority)),
         addresses_(host_in(authority_), std::move(lookup)),
         secure_(secure) {
-    tls_.set_verify_mode(asio::ssl::verify_peer);
-    if (secure_ && tls.authority.empty()) tls_.set_default_verify_paths();
+    tls_.set_verify_mode(tls.checks_server ? asio::ssl::verify_peer : asio::ssl::verify_none);
+    if (secure_ && tls.checks_server && tls.authority.empty()) tls_.set_default_verify_paths();
     if (!tls.authority.empty()) tls_.load_verify_file(tls.authority);
     if (!tls.certificate.empty()) tls_.use_certificate_chain_file(tls.certificate);
     if (!tls.key.empty()) tls_.use_private_key_file(tls.key, asio::ssl::context::pem);

@@ -17,6 +17,7 @@ struct ClientTls {
   std::string authority;  // Whom to trust in place of the system's authorities.
   std::string certificate;
   std::string key;
+  bool checks_server = true;  // Not needed for answers that are signed.
 };
 
 // Asks one server over a connection that it keeps. It blocks, so it needs a thread of its own.
