@@ -158,8 +158,9 @@ RungChooser::Facts Switcher::facts(Instant now, const Level& level, const Playba
 void Switcher::choose(Instant now, const Level& level, Playback& playback, Joiner& joiner) {
   const Rung watched = watched_->rung();
   const bool valid = watched != kWholeStream && watched <= level.ladder.size();
-  if (move_ && (!valid || move_->swarm().rung() > level.ladder.size())) leave(move_);
-  if (carrier_ && (!valid || carrier_->swarm().rung() > level.ladder.size())) leave(carrier_);
+  const std::size_t lowest = valid ? level.ladder.size() : 0;
+  if (move_ && move_->swarm().rung() > lowest) leave(move_);
+  if (carrier_ && carrier_->swarm().rung() > lowest) leave(carrier_);
   playback.aim_at(&watched_->store(), jumped_for_);
   if (valid) watch_downlink(now, level, falls_behind(now, playback));
   host_.exchange.egress->uplink.set_worth_finding(level[kTopRung].rate * kTopStreamsWorthFinding);
