@@ -14,6 +14,7 @@ constexpr Duration kLongestBatch = 2s;  // A longer wait for a source's next wri
 // Timestamps that get ahead of our clock more slowly, or further, run at another speed.
 constexpr int kBurstSpeed = 3;
 constexpr Duration kLongestBurst = 10s;
+constexpr int kSlowestSource = 4;  // Timestamps that are so many times slower as good as stand still.
 constexpr int kRecentFrames = 512;
 
 Duration between(std::int64_t from, std::int64_t to) {
@@ -30,7 +31,12 @@ StreamClock::Step StreamClock::advance(std::optional<std::int64_t> dts, Duration
   const bool usable = continuous && stamped > 0s;
   // Timestamps that run at all show a new encoder, even if a long burst has put them ahead of our clock.
   const bool running = trusts_timestamps() || 2 * stamped_ > elapsed_;
-  return {.length = usable && trusts_timestamps() ? stamped : elapsed_ / std::max(frames_, 1),
+  // The frames that a slow source has dropped took their time too, at its own pace.
+  const bool has_dropped = usable && stamped > kMaxFrameTime && kSlowestSource * stamped_ > elapsed_;
+  const Duration measured =
+      has_dropped ? std::min(elapsed, stamped * (elapsed_ / 1ms) / std::max<std::int64_t>(stamped_ / 1ms, 1))
+                  : elapsed_ / std::max(frames_, 1);
+  return {.length = usable && trusts_timestamps() ? stamped : measured,
           .stamped = usable ? stamped : 0s,
           .restarted = !continuous && running};
 }
