@@ -85,6 +85,23 @@ void drop_spares_of_lost_beginning(EditList& list, const std::map<std::size_t, H
   });
 }
 
+// `last_born` is that of the export's last clip or fill. A seam from there to what was read after End is no
+// part of it.
+std::set<std::string> name_guesses(const EditList& list, std::span<const Clip> clips, EventTime last_born,
+                                   const Catalog& catalog) {
+  std::set<std::string> named;
+  for (const auto [from, to] : list.guesses) {
+    const bool follows_end =
+        from >= last_born - 2 * kUsualSkew && to > last_born && catalog.ended_between(from - kUsualSkew, to);
+    if (follows_end || to + kMostSkew < clips.front().born || from - kMostSkew > clips.back().born) continue;
+    named.insert(
+        fmt::format("from {} to {} only the servers' clocks join two versions, so frames may be missing, "
+                    "repeated or out of order",
+                    to_local_time(from), to_local_time(to)));
+  }
+  return named;
+}
+
 // An End between the two shows that the first was a rehearsal.
 std::set<std::string> name_repeats(const EditList& list, std::span<const Clip> playlist,
                                    const Catalog& catalog) {
@@ -235,6 +252,7 @@ Result<> Recording::judge(const Excerpt& excerpt, const EditList& list, const Cl
                       "was the latest",
                       to_local_time(clip.born)));
   }
+  if (!clips_.empty()) holes_.merge(name_guesses(list, clips_, playlist_.back().born, catalog));
   holes_.merge(name_repeats(list, playlist_, catalog));
   holes_.merge(name_losses(spare_losses_, list, range, catalog));
   return range.opening ? judge_opening(doubts, *range.opening, list, catalog) : Result<>{};
@@ -304,14 +322,6 @@ void Recording::choose(const EditList& list, const ClipRange& range) {
   for (const EventTime born : list.input_gaps) {
     if (!chosen.empty() && chosen.front().born <= born && born <= chosen.back().born)
       input_gaps_.insert(born);
-  }
-  for (const auto [from, to] : list.guesses) {
-    if (chosen.empty() || to + kMostSkew < chosen.front().born || from - kMostSkew > chosen.back().born)
-      continue;
-    holes_.insert(
-        fmt::format("from {} to {} only the servers' clocks join two versions, so frames may be missing, "
-                    "repeated or out of order",
-                    to_local_time(from), to_local_time(to)));
   }
 }
 
