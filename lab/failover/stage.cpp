@@ -204,6 +204,7 @@ void Stage::store(Host host, Segment segment) {
       return kill(host);
     }
     checkers.note_stored(host, segment);
+    stored_at_.emplace(segment.id, agenda.now());
     machine.disk.segments.emplace(segment.id, segment);
     machine.disk.key_mark.add(segment);
     machine.disk.key_mark.add(HighWater{.term = term});

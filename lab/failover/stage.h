@@ -97,6 +97,7 @@ class Stage {
   Tracker tracker_;
   TrackerClient viewer_;  // A root. It tells trackers what it remembers, and asks them when it is not fed.
   Instant viewer_fed_ = kStart;
+  std::map<SegmentId, Instant> stored_at_;  // By its origin.
   SegmentId disks_made_ = 0;
   bool etcd_forgot_ = false;
   bool encoding_ = true;

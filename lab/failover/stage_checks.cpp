@@ -12,10 +12,10 @@ constexpr Duration kRecovery = 15s;
 // From the organizer's order to acting, if etcd is slow and the candidate is frozen in between.
 constexpr Duration kOrderLife = 30s;
 
-EventTime newest_on(const Disk& disk, EventTime until = EventTime::max()) {
+EventTime newest_on(const Disk& disk, const auto& counts) {
   EventTime newest;
   for (const auto& [id, segment] : disk.segments) {
-    if (segment.born <= until) newest = std::max(newest, segment.born);
+    if (counts(segment)) newest = std::max(newest, segment.born);
   }
   return newest;
 }
@@ -63,11 +63,17 @@ void Stage::check_fit(Host host) {
     checkers.violate(Promise::kOnlyFitActs, fmt::format("server {} took over with a full disk", host));
   const EventTime started = wall_clock_at(past.started);
   // Once segments have gone with their only disk, a newer one no longer shows that older ones exist.
-  const EventTime until =
-      checkers.destroyed() == 0 ? EventTime::max() : std::min(started, etcd.record.published.born);
+  const EventTime until = checkers.destroyed() == 0 ? EventTime::max() : started;
+  // No packet can have told of a backlog that a disk has only just stored.
+  const auto counts = [&](const Segment& segment) {
+    const auto stored = stored_at_.find(segment.id);
+    const bool is_news =
+        stored != stored_at_.end() && agenda.now() - stored->second <= 2 * (setup.latency + kStep);
+    return segment.born <= until && (!is_news || checkers.was_published(segment.id));
+  };
   for (const Machine& other : machines_) {
-    const EventTime known = std::min({newest_on(other.disk, until), etcd.record.published.born, started});
-    if (known - newest_on(machines_[host].disk) > kNotice)
+    const EventTime known = std::min({newest_on(other.disk, counts), etcd.record.published.born, started});
+    if (known - newest_on(machines_[host].disk, [](const Segment&) { return true; }) > kNotice)
       checkers.violate(Promise::kOnlyFitActs,
                        fmt::format("server {} took over before it had caught up", host));
   }

@@ -131,6 +131,10 @@ TEST(Failover, ALostRunFailsTheExportAtAGapThatItsOldInputMayHaveFilled) {
   EXPECT_FALSE(any_breaks({120000571}, Promise::kExportProved));
 }
 
+TEST(Failover, ABacklogThatAHungDiskStoresAtTheTakeoverMakesNoSuccessorUnfit) {
+  EXPECT_FALSE(any_breaks({93002970}, Promise::kOnlyFitActs));
+}
+
 TEST(Failover, ALostTermThatOnlyAViewerTellsOfFailsTheExport) {
   EXPECT_FALSE(any_breaks({120001083}, Promise::kExportProved));
 }
