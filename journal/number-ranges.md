@@ -20,7 +20,8 @@ To keep that guess right, a primary made its numbers jump after 14 or 26 hours, 
 Inside one range the clock still chooses, so two runs at different times never meet there. A term's next range lies 48 further on.
 A period of 24 hours was the first idea, but weekly events begin at the same time of day, and so at the same place in their ranges.
 
-A lone origin now begins above every number that its folder names, in a later term's range if need be. That removed the rules for a run that begins or ends below a number that it has heard of.
+A lone origin now begins above every number that its folder names, in a later term's range if need be. The guess that this makes the rules for a partner's number needless was wrong.
+Without them an End went into an event that the server had only heard of, so they are back.
 Only the converter for formats 1 to 3 still takes a term or a time from a stored number. One inverse remains in the protocol: a signed beacon's first number and term prove how far the clock had come.
 
 ## What the change made necessary

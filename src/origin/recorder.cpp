@@ -48,8 +48,9 @@ Result<> Recorder::hear_witnesses() {
 Result<> Recorder::store_end(EventTime ended) {
   hear_witnesses().or_else(warn);
   write_end_time(ended);
-  if (linked_run_) lone_past_->stored = publisher_.last_numbered();
-  if (lone_past_) return lone_past_->on_disk() == 0 ? Result<>{} : write_end(lone_past_->last(), ended);
+  if (linked_run_) return write_end(std::max(lone_past_->told, publisher_.last_numbered()), ended);
+  if (lone_past_ && lone_past_->on_disk() == 0) return {};
+  if (lone_past_) return write_end(lone_past_->end_without_run(options_.data), ended);
 
   standby::Member& member = publisher_.partnership()->member();
   const SegmentId last = member.state().stored.number;

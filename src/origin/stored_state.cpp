@@ -15,7 +15,8 @@ LonePast lone_past(const Path& data, const Archive& archive, const KeyMark& mark
                 .stored = archive.high_water().number,
                 .marked = mark.found().number,
                 .marked_at = mark.found().time,
-                .ended = mark.ended()};
+                .ended = mark.ended(),
+                .had_partners = high_water(archive, mark).term != 0};
   past.note_loss(data).or_else(warn);
   return past;
 }

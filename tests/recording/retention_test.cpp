@@ -1,5 +1,6 @@
 // Retention goes by age, though a server that has missed a term numbers its show below an earlier one.
 
+#include "origin/archive/lone_past.h"
 #include "tests/recording/aging.h"
 
 namespace mixcast::testing {
@@ -117,18 +118,26 @@ TEST_P(Aging, AndAnswersForAllOfItself) {
   }
 }
 
-// It was still up when its partner began the next show, in a later term. Earlier versions then numbered
-// lower.
-TEST_P(Aging, ALoneShowNeitherFollowsNorEndsAtAHigherNumberThatItHasOnlyHeardOf) {
-  store(0, 0, 1, 0);
-  const SegmentId before = end();
-  known.number = number_at(kShowBegins - kAgo + 1h, 2);
-  ASSERT_TRUE(write_note(data, NoteKind::kReached, known.number));
-  store(100, 2, 1, before, Joint::kBeginsEvent);
-  end();
-  EXPECT_THAT(open({.event = "2"}).holes(), IsEmpty());
-  EXPECT_THAT(open({.event = "last"}).holes(), IsEmpty());
-  EXPECT_THAT(open().holes(), Not(IsEmpty()));
+// It was still up when its partner began the next show, in a later term. Earlier versions stayed in term 1.
+TEST_P(Aging, ALoneShowNeitherFollowsNorEndsAtANumberThatItHasOnlyHeardOf) {
+  for (const Term term : {1, 2}) {
+    fs::remove_all(data);
+    store(0, 0, 1, 0);
+    const SegmentId before = end();
+    ASSERT_TRUE(write_note(data, NoteKind::kReached, number_at(kShowBegins - kAgo + 1h, 2)));
+    const LonePast past{.notes = read_notes(data).value(), .stored = before, .had_partners = true};
+    Segment first{.id = number_at(kShowBegins - kAgo + 2h, term) + 101};
+    past.link(first);
+    known = first.known;
+    EXPECT_EQ(past.end_without_run(data), before);
+    ASSERT_EQ(first_in_chunk(store(100, 2, term, before, Joint::kBeginsEvent)), first.id);
+    EXPECT_EQ(first.previous, before);
+    EXPECT_EQ(first.joint, Joint::kBeginsEvent);
+    end();
+    EXPECT_THAT(open({.event = "2"}).holes(), IsEmpty()) << term;
+    EXPECT_THAT(open({.event = "last"}).holes(), IsEmpty()) << term;
+    EXPECT_THAT(open().holes(), Not(IsEmpty())) << term;
+  }
 }
 
 TEST_P(Aging, NorIsThatNumberABreakInAShowThatWasEnded) {

@@ -1,6 +1,7 @@
 // A server leaves in the first show, which its partner takes over. It runs the second alone, in lower
 // numbers.
 
+#include "origin/archive/lone_past.h"
 #include "tests/recording/aging.h"
 
 namespace mixcast::testing {
@@ -245,6 +246,21 @@ TEST_P(Straying, AShowThatBeganAloneMissesThatHalf) {
   note_ordinals(data);  // Before that, nothing in format 3 names the lone run.
   fs::remove(lost);
   EXPECT_FALSE(open({.event = "last"}).holes().empty());
+}
+
+TEST_P(Straying, AnEndAfterARestartIsNotPutIntoAShowThatWasOnlyHeardOf) {
+  const SegmentId heard = number_at(kShowBegins - kAgo + 1h, 2);
+  const auto end_now = [&] {
+    return LonePast{.notes = read_notes(data).value(), .stored = last, .had_partners = true}.end_without_run(
+        data);
+  };
+  store(0, 0, 1, 0);
+  ASSERT_TRUE(write_note(data, NoteKind::kReached, heard));
+  EXPECT_EQ(end_now(), heard) << "a partner may have gone on with this one";
+  end();
+  EXPECT_EQ(end_now(), last);
+  store(100, 2, 1, last, Joint::kBeginsEvent);
+  EXPECT_EQ(end_now(), last);
 }
 
 INSTANTIATE_TEST_SUITE_P(Format, Straying, ::testing::Values(3, 4), ::testing::PrintToStringParamName());

@@ -4,6 +4,23 @@
 
 namespace mixcast {
 
+SegmentId LonePast::own_last() const {
+  SegmentId own = std::max({stored, notes.floor(), marked, told});
+  for (const SegmentId number : notes.owed()) {
+    if (own == 0 || !is_new_term(own, number) || !had_partners) own = std::max(own, number);
+  }
+  return own;
+}
+
+SegmentId LonePast::end_without_run(const Path& folder) const {
+  const SegmentId own = own_last();
+  if (own == last() || notes.ends.contains(own)) return own;
+  // A later term may have gone on with an event that had partners.
+  const auto catalog = read_catalog(folder);
+  const StoredRun* run = catalog ? catalog->holder_of(stored) : nullptr;
+  return run != nullptr && run->had_no_partners() ? own : last();
+}
+
 Result<> LonePast::note_loss(const Path& folder) {
   const SegmentId number = last();
   const auto note = [&](NoteKind kind) {
@@ -17,8 +34,8 @@ Result<> LonePast::note_loss(const Path& folder) {
 }
 
 void LonePast::link(Segment& first) const {
-  first.known.number = told;
-  first.previous = last();
+  first.previous = own_last();
+  first.known.number = last() > first.previous ? last() : told;
   first.joint = first.previous == 0 || notes.ends.contains(first.previous) ? Joint::kBeginsEvent
                 : stored == 0 && notes.floor() == 0                        ? Joint::kBeginsArchive
                                                                            : Joint::kRestarts;

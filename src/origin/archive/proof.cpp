@@ -21,6 +21,12 @@ struct Extent {
   [[nodiscard]] bool empty() const { return begin >= end; }
 };
 
+// Whether a lone run knew of that number as a partner's, and did not go on from it.
+bool has_only_heard_of(const StoredRun& run, SegmentId number) {
+  const SegmentId own = run.known.number < run.first ? run.previous : run.last;
+  return run.had_no_partners() && own < number && number <= run.known.number;
+}
+
 class Proof {
  public:
   Proof(const Catalog& catalog, const EditList& list)
@@ -125,9 +131,7 @@ class Proof {
     const StoredRun* below = catalog_.run_below(number);
     const StoredRun* higher = nullptr;
     for (const StoredRun& run : catalog_.runs()) {
-      if (run.previous == number ||
-          (run.had_no_partners() && run.last < number && number <= run.known.number))
-        return &run;
+      if (run.previous == number || has_only_heard_of(run, number)) return &run;
       if (higher == nullptr && run.first > number && (below == nullptr || run.began >= below->began))
         higher = &run;
     }
@@ -145,7 +149,8 @@ class Proof {
     const StoredRun* behind = catalog_.run_towards(number);
     if (next == nullptr) return {behind, nullptr, events_.size()};
     // A server that has missed a term numbers a show of its own below that term's.
-    if (next->first < number) return {nullptr, is_first(*next) ? nullptr : next, next->event};
+    if (next->first < number || has_only_heard_of(*next, number))
+      return {nullptr, is_first(*next) ? nullptr : next, next->event};
     const bool took_over = !next->follows_end() && next->known.number == number &&
                            next->began - next->known.born <= kLongestBreak && !notes_.ends.contains(number);
     const bool is_apart = is_first(*next) && !took_over && catalog_.has_border(number, next->first - 1);

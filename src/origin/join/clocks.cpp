@@ -1,5 +1,6 @@
 #include "origin/join/clocks.h"
 
+#include <ranges>
 #include <set>
 #include <unordered_map>
 
@@ -104,11 +105,9 @@ std::vector<Repeat> repeats_in_spares(std::span<const Log> logs) {
                           Repeat{EventTime{picture.born}, log.stretch, EventTime{twins->second.front()}});
     }
   }
-  std::vector<Repeat> repeats;
-  for (const auto& [take, repeat] : found) {
-    if (!on_time.contains(take)) repeats.push_back(repeat);
-  }
-  return repeats;
+  for (const TakeId take : on_time) found.erase(take);
+  const auto repeats = std::views::values(found);
+  return {repeats.begin(), repeats.end()};
 }
 
 // How much later the spare has that picture, where it has it most nearly then.
