@@ -50,4 +50,7 @@ Simulated: two edges of 80 Mbit/s, one quality, and 100 viewers who upload nothi
 | None | 12 of 12 | A newcomer's HTTP stream displaced a loan. Its borrower had no lower rung, and was refused by HTTP |
 | Loans in the lowest rung are committed | 3 of 4 | The meter of HTTP lagged a second behind the crowd, so lanes overfilled the line |
 | Open streams count at once | 6 of 8 | A joiner whom HTTP had refused got a backlog by repairs, played it, and found no lane |
-| No backlog without room for lanes | 1 of 8, and 2 of 12 fresh seeds, with one viewer each | Not traced |
+| No backlog without room for lanes | 1 of 8, and 2 of 12 fresh seeds, with one viewer each | See below |
+
+After HTTP streams began at older keyframes, 12 of 24 runs broke. In two traced runs, joiners' backlogs overfilled the line, `ServerRate` cut its rate, and a borrower was evicted.
+Subtracting the backlogs (the measured rate of HTTP less the booked one) from the streams' bandwidth left 7 of 24. It was not kept: that is within the noise, and its effect on a ladder was not measured.

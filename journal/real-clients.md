@@ -31,6 +31,25 @@ The mesh is far more sensitive to a slow host than the added milliseconds sugges
 
 With the slow turns, `arena.toml` with 120 viewers broke promise 3 for 63 real clients and 6 simulated ones. No run broke promise 1, 2, 4 or 5.
 
+## The arena with 500 real clients
+
+`mixcast-lab run arena.toml --viewers 500` on 32 otherwise idle cores of an AMD EPYC. At least 26% of them stayed idle. Steal was 2.9% in the first row, and under 0.4% in the others.
+
+| Commit | Seed | Broke promise 3 | Bad minutes; worst class | Start p50 / p99 | Retry | Play p50 | kbit/s | Servers |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 9b5808a9 | 8601 | 66 | 42%; 79% | 1.02 / 2.5 s | 0.2% | 2.0 s | 1,365 | 56% |
+| | 8602 | 9 | 17%; 49% | 0.98 / 2.9 s | 0 | 1.8 s | 1,752 | 45% |
+| | 8603 | 43 | 18%; 51% | 0.95 / 2.5 s | 0.4% | 1.9 s | 1,821 | 45% |
+| e74ac992 | 8601 | 304 | 49%; 61% | 1.01 / 8.3 s | 2.8% | 2.7 s | 1,090 | 66% |
+| | 8602 | 244 | 46%; 66% | 1.02 / 5.3 s | 1.4% | 2.7 s | 1,156 | 59% |
+| | 8603 | 140 | 41%; 60% | 1.05 / 5.2 s | 1.8% | 2.4 s | 1,251 | 59% |
+
+The other four promises held in every run. `neighbors_max` was 23 to 25, counted by the size of DTLS records.
+
+**The later commit is worse.** It has fewer glitches before the edge dies at 80 s, and then collapses until 110 s on every seed. In each of its runs the edges cut their rate 16 to 21 times.
+Between the two commits, pages got a buffer of their own and an older first keyframe, roots got precedence, and the clients' loop changed. The likely cause is the rule by which a page with a low buffer opened an HTTP stream.
+92125dbc deletes it, and these runs have not been repeated since.
+
 ## Wrong turns
 
 - The first test asserted that under 90% of the bytes came by HTTP, and failed 1 of 10 runs: pages may keep the stream beside the mesh. Its replacement measured what viewers upload, by mistake.
