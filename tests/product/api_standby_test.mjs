@@ -6,7 +6,7 @@ import { join } from "node:path";
 import { describe, it } from "node:test";
 
 import { Api, PNG, Receiver } from "./api.mjs";
-import { Show, until } from "./harness.mjs";
+import { Show, sleep, until } from "./harness.mjs";
 import { Pair } from "./pair.mjs";
 
 const KEY = "a-new-stream-key";
@@ -64,6 +64,36 @@ describe("a pair", { concurrency: true }, () => {
     for (const api of apis) assert.equal((await api.ok("POST", "handover", { term })).term, term + 1);
     assert.equal((await pair.settled())[0], standby);
     assert.equal(await apis[0].refusal("POST", "handover", { term: term + 2 }), "wrong_term");
+  });
+
+  story("a server that missed a change of key drops the encoder that it admitted by the old one", async (show, pair) => {
+    await show.makeClip("clip.ts", 60);
+    const flags = (index) => ["--no-port-mapping", "--input", `rtmp://${pair.hosts[index]}:1935`, "--stream-key", "the-old-stream-key"];
+    const first = new Api((await pair.start(0, ...flags(0))).control);
+    await until("etcd takes it", () => first.ok("PUT", "stream-key", { key: KEY }));
+    pair.etcd.child.kill("SIGSTOP");
+    const second = new Api((await pair.start(1, ...flags(1))).control);
+    show.ffmpeg(`-re -i clip.ts -c copy -f flv rtmp://${pair.hosts[1]}:1935/live/the-old-stream-key`);
+    await until("the encoder is on", async () => (await second.get("encoders")).encoders.length === 1);
+    pair.etcd.child.kill("SIGCONT");
+    await until("the encoder is dropped", async () => (await second.get("encoders")).encoders.length === 0, 20);
+  });
+
+  story("an ended server stays ended when its partner restarts, until the API begins the next event", async (show, pair) => {
+    await show.makeClip("clip.ts", 60);
+    const apis = [await start(pair, 0), await start(pair, 1)];
+    pair.feed(pair.hosts);
+    await show.watch();
+    const [primary, standby] = await pair.settled();
+    const api = apis[primary.index];
+    await api.ok("POST", "events/1/end");
+    await primary.says(/tells latecomers/);
+    await standby.stop("SIGKILL");
+    await start(pair, standby.index);
+    await until("it has heard of the partner's event", () => api.get("events/2"));
+    await sleep(7000); // Longer than a server leaves its viewers after an End.
+    assert.equal((await api.get("events/2")).state, "starting");
+    assert.equal((await api.ok("PUT", "events/2")).state, "open");
   });
 
   story("without etcd nothing is confirmed, and an etcd that comes back empty is filled again", async (show, pair) => {

@@ -74,6 +74,7 @@ Reply begin_event(const Call& call) {
   const auto begin = [&controls, id = *id](Settings& settings) -> Outcome<> {
     if (id < settings.event || settings.ended.contains(id))
       return refuse(409, "event_ended", "event {} has ended, and the next is {}", id, settings.event + 1);
+    settings.ordered = id;
     if (id == settings.event) return {};
     if (!settings.has_ended()) return refuse(409, "event_not_ended", "end event {} first", settings.event);
     if (id != settings.event + 1)

@@ -25,7 +25,9 @@ class IngestRemote {
   [[nodiscard]] Fd connect();
 
   Answer publisher() { return ask("who"); }
-  Answer set_key(const std::string& key) { return ask("key " + key); }
+  Answer set_key(const std::string& key, std::int64_t set_at_ms) {
+    return ask(fmt::format("key {} {}", key, set_at_ms));
+  }
   Answer drop(const std::string& id) { return ask("drop " + id); }
 
  private:

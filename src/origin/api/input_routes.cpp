@@ -38,7 +38,8 @@ Reply get_stream_key(const Call& call) { return answer_key(*call.controls.store-
 Reply set_stream_key(const Call& call) {
   return parse_stream_key(call.request.body).map([&](const std::string& key) {
     const auto edit = [key](Settings& settings) {
-      settings.values[kStreamKey] = key;
+      if (std::exchange(settings.values[kStreamKey], key) != key)
+        settings.key_set_at_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
       return Outcome<>{};
     };
     return change(call, edit, answer_key);

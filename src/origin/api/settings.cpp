@@ -4,7 +4,8 @@
 
 namespace mixcast::api {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Settings, revision, values, drained_edges, webhooks, event, ended)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Settings, revision, values, drained_edges, webhooks, key_set_at_ms, event,
+                                   ordered, ended)
 
 std::string Settings::poster_name() const { return values.contains(kPoster) ? values.at(kPoster) : ""; }
 
@@ -22,6 +23,7 @@ Settings merge(const Settings& own, const Settings& shared) {
   Settings merged = own.revision > shared.revision ? own : shared;
   for (const Settings* each : {&own, &shared}) {
     merged.event = std::max(merged.event, each->event);
+    merged.ordered = std::max(merged.ordered, each->ordered);
     for (const auto& [number, ordinal] : each->ended) merged.note_end(number, ordinal);
   }
   if (merged.poster_name() == own.poster_name()) merged.poster = own.poster;

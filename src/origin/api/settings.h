@@ -22,15 +22,17 @@ inline constexpr const char* kStreamKey = "stream_key";
 struct Settings {
   static constexpr std::size_t kMaxEndedEvents = 100;
 
-  // It counts the changes of the next four members.
+  // It counts the changes of the next five members.
   std::int64_t revision = 0;
   Values values;        // They override the flags.
   SharedPoster poster;  // The one that `values` names. It is stored apart, and null until it is found.
   std::set<std::string> drained_edges;
-  Values webhooks;  // Their URLs.
+  Values webhooks;                 // Their URLs.
+  std::int64_t key_set_at_ms = 0;  // Unix time at which the API changed the stream key, or 0.
 
-  // These two only ever advance, so partners need not agree on who changed them last.
+  // These three only ever advance, so partners need not agree on who changed them last.
   EventNumber event = 1;
+  EventNumber ordered = 0;  // The newest that the API has begun. Partners do not follow a mere restart.
   std::map<EventNumber, std::uint32_t> ended;  // Each with its ordinal in the archive, or 0.
 
   [[nodiscard]] std::string poster_name() const;

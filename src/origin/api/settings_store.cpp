@@ -112,6 +112,7 @@ Settings SettingsStore::with_own_changes(Settings settings) const {
     if (!is_new_ || !settings.values.contains(name)) continue;
     settings.values[name] = value;
     if (name == kPoster) settings.poster = config_.page.poster;
+    if (name == kStreamKey) settings.key_set_at_ms = 0;
   }
   return settings;
 }

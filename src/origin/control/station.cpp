@@ -92,7 +92,7 @@ bool Station::is_behind() const {
   const Duration playing_out = options_.config.event.delay.value_or(kMaxDelay) + 500ms;
   const auto now = controls_.store->now();
   return controls_.has_next_event && host_now() - ended_at_ >= playing_out &&
-         now->settings.event > now->own_event && !now->settings.has_ended();
+         now->settings.ordered > now->own_event && !now->settings.has_ended();
 }
 
 void Station::move_on() {
@@ -104,7 +104,7 @@ void Station::move_on() {
 void Station::follow(const api::Snapshot& now) {
   controls_.webhooks.follow(now.settings.webhooks);
   if (std::exchange(stream_key_, now.stream_key) == now.stream_key) return;
-  controls_.ingest.set_key(stream_key_).or_else(warn);
+  controls_.ingest.set_key(stream_key_, now.settings.key_set_at_ms).or_else(warn);
   room_->notice("the stream key has changed");
   show_addresses();
 }
@@ -116,7 +116,7 @@ void Station::show_addresses(const std::optional<std::string>& page_link) {
       handouts_for(identity_, controls_.store->now()->stream_key, page_link_, options_);
   room_->update(handouts);
   handouts.push_back({"Control room", room_->url(), identity_.control_token});
-  handouts.push_back({"API address", room_->api_url()});
+  handouts.push_back({"API address", room_->api_url(), identity_.control_token});
   handouts.push_back({"API token", identity_.control_token, identity_.control_token});
   hand_out(std::move(handouts), options_.origin.data);
 }

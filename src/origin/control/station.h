@@ -18,8 +18,7 @@ class Station {
   void note_start(const std::string& page_link);
   // That event's end is in the archive. Its segments lie above `last_end`. It does not block.
   void note_end(SegmentId last_end);
-  // Whether a script, the control room or a partner has begun a later event than this server's, and its time
-  // has come.
+  // Whether the API, here or at a partner, has begun a later event than this server's, and its time has come.
   [[nodiscard]] bool is_behind() const;
   void move_on();
 

@@ -7,7 +7,7 @@ namespace mixcast::ingest {
 // Carries out what `mixcast broadcast` sends over a SOCK_SEQPACKET socket. It returns once that is closed, or
 // at once if `socket` is none.
 //
-// An order is "SERIAL key KEY", "SERIAL drop ID" or "SERIAL who". Each is answered with who publishes
+// An order is "SERIAL key KEY UNIX_MS", "SERIAL drop ID" or "SERIAL who". Each is answered with who publishes
 // afterward: "SERIAL ID HAS_CONNECTION DESCRIPTION", or only "SERIAL".
 void follow_orders(int socket, Stage& stage);
 

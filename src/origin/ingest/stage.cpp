@@ -141,7 +141,7 @@ bool Stage::turns_away(const std::string& who) {
 std::optional<Stage::Publisher> Stage::publisher() {
   const std::lock_guard lock{mutex_};
   if (turn_ == nullptr) return std::nullopt;
-  return Publisher{turn_->id_, turn_->who_, turn_->hang_up_ != nullptr};
+  return Publisher{turn_->id_, turn_->who_, turn_->hang_up_ != nullptr, turn_->began_at_ms_};
 }
 
 void Stage::drop(const std::string& id) {

@@ -47,6 +47,7 @@ class Stage {
     std::string id;  // Of its turn. No other has it, in this process or a later one.
     std::string who;
     bool has_connection = false;
+    std::int64_t began_at_ms = 0;  // Unix time.
   };
 
   // The right to write, for as long as it lives.
@@ -80,6 +81,7 @@ class Stage {
 
     Stage& stage_;
     const std::string id_;
+    const std::int64_t began_at_ms_ = std::chrono::system_clock::now().time_since_epoch() / 1ms;
     std::string who_;
     std::function<void()> hang_up_;
     std::atomic<Instant> heard_;  // kNever during a write.
