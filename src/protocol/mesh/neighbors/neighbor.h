@@ -51,36 +51,41 @@ struct Neighbor {
 
 using Neighbors = std::vector<const Neighbor*>;
 
-// A value for each neighbor, which begins afresh with each link.
-template <typename T>
+// A value for each neighbor, which begins afresh with each link, and when a link returns to the rung.
+template <typename T, bool kOutlastsReturn = false>
 class PerNeighbor {
  public:
   explicit PerNeighbor(int max_links) : slots_(max_links) {}
 
   T& operator[](const Neighbor& neighbor) {
     auto& slot = slots_[neighbor.id.link];
-    if (slot.owner != neighbor.id) slot = {neighbor.id, T{}};
+    if (!slot.is_of(neighbor)) slot = {neighbor.id, neighbor.opened, T{}};
     return slot.value;
   }
   const T& operator[](const Neighbor& neighbor) const {
     static const T fresh{};
     const auto& slot = slots_[neighbor.id.link];
-    return slot.owner == neighbor.id ? slot.value : fresh;
-  }
-  // For a neighbor that has left this rung, and may come back over the same link.
-  void forget(NeighborId id) {
-    if (slots_[id.link].owner == id) slots_[id.link].value = T{};
+    return slot.is_of(neighbor) ? slot.value : fresh;
   }
 
  private:
   // Not a std::pair, which Clang cannot default-construct for a T that is nested in the holder of this.
   struct Slot {
     NeighborId owner;
+    Instant opened;
     T value;
+
+    [[nodiscard]] bool is_of(const Neighbor& neighbor) const {
+      return owner == neighbor.id && (kOutlastsReturn || opened == neighbor.opened);
+    }
   };
 
   std::vector<Slot> slots_;
 };
+
+// For what a neighbor must not be rid of by leaving the rung and returning.
+template <typename T>
+using PerLink = PerNeighbor<T, true>;
 
 // Whether a supplier's path may pass through this other host. It ends with the supplier itself, which the
 // other is not, though their tags be alike.

@@ -50,7 +50,7 @@ class PassCheck {
 
   const Crypto& crypto_;
   Neighborhood& neighbors_;
-  PerNeighbor<State> states_;
+  PerLink<State> states_;
   std::optional<ticket::PublicKeys> keys_;
   std::optional<ticket::SignedPass> own_;
   EventTime clock_;

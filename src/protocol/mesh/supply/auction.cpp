@@ -136,10 +136,7 @@ int Auction::room_for(const Neighbor& bidder, Room room) const {
 void Auction::drop_lapsed(Instant now) {
   for (Place& place : places_) {
     const Neighbor* holder = neighbors_.find(place.neighbor);
-    if (holder == nullptr) {
-      held_.forget(place.neighbor);
-      continue;
-    }
+    if (holder == nullptr) continue;
     // Credit that runs out must not wait for the bidder's next status, which it could withhold.
     place.order.bid = std::min(place.order.bid, credits_[*holder].highest(place.order.lane));
     place.claim = claim_of(*holder);

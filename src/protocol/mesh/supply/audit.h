@@ -55,7 +55,7 @@ class Audit {
 
   Books& books_;
   std::optional<std::vector<Address>> relays_;
-  PerNeighbor<Docket> dockets_;
+  PerLink<Docket> dockets_;
   Credits credits_;
   RootTrials trials_;
   std::array<Duration, wire::kLanes> median_offers_{};

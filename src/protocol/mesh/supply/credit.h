@@ -48,6 +48,6 @@ struct Credit {
   [[nodiscard]] wire::Orders believed(wire::Orders orders, std::uint8_t served) const;
 };
 
-using Credits = PerNeighbor<Credit>;
+using Credits = PerLink<Credit>;
 
 }  // namespace mixcast

@@ -61,7 +61,7 @@ class Pusher {
   const Supplier& supplier_;
   Policy& policy_;
   PushQueue queue_;
-  PerNeighbor<Allowance> allowances_;
+  PerLink<Allowance> allowances_;
   Seeder seeder_;
   Instant invited_ = kLongAgo;
   std::vector<Waiting> waiting_;  // For a segment to be verified.
