@@ -95,7 +95,11 @@ void Move::limit(Instant now, Situation& situation) const {
 
 void Move::limit_old(const Store& old, Situation& situation) const {
   if (cut_ == kNever) return;
-  if (flees_) situation.lanes = 0;
+  if (flees_) {
+    situation.lanes = 0;
+    situation.end_wanted = end_of_rung(old, cut_);
+    return;
+  }
   for (const auto& [serial, piece] : old.from(0)) {
     if (!piece->header().keyframe || piece->born() < cut_ - Playback::kSameBirth) continue;
     situation.end_wanted = serial;

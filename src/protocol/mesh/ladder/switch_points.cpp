@@ -53,6 +53,18 @@ SegmentId switch_point_in(const Swarm& swarm, Instant born) {
                              : next->id - swarm.store().segments_in(beyond + 2 * kSameBirth));
 }
 
+// It asks for two pieces more than it expects, so that the switch point shows even if it is late.
+SegmentId end_of_rung(const Store& store, Instant switch_point) {
+  const Store::Entry* last = nullptr;
+  for (const Store::Entry& each : store.from(0)) {
+    const bool is_near = each.segment->born() >= switch_point - kSameBirth;
+    if (is_near && is_keyframe(each)) return each.id;
+    if (!is_near || (last != nullptr && each.id == last->id + 1)) last = &each;
+  }
+  if (last == nullptr) return wire::kNoEnd;
+  return last->id + 3 + store.segments_in(std::max<Duration>(switch_point - last->segment->born(), 0ms));
+}
+
 Escape plan_escape(Instant now, const Playback& playback, double slowness, Duration queue) {
   if (!playback.playing()) return {};
   const Store& store = playback.store();

@@ -11,6 +11,10 @@ inline constexpr Duration kRungFetch = 700ms;
 // comes.
 [[nodiscard]] SegmentId switch_point_in(const Swarm& swarm, Instant born);
 
+// The serial at which the wants of a rung that is being left end. No packet of that switch point may ever
+// come.
+[[nodiscard]] SegmentId end_of_rung(const Store& store, Instant switch_point);
+
 // How a viewer leaves a rung that comes slower than it plays. A way that skips nothing is taken even if the
 // picture stands still a little longer.
 struct Escape {
