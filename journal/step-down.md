@@ -80,3 +80,28 @@ Simulated: 80 viewers of the arena's classes at two edges, half of them narrowed
 | --- | --- | --- | --- | --- |
 | Before | 15 | 7.6% | 1,508 | 4.4 s |
 | After | 2 | 3.3% | 1,301 | 5.9 s |
+
+The bitrate was lower on all four seeds, and that was not traced. These runs were made before the last three kept rules of the table above.
+
+## The two tests afterwards
+
+Both stories ran with logging and at a random moment of the keyframe interval, on 1.5 or 2 cores each, on a machine at a load of 120 to 250.
+
+| | Passed | Least margin |
+| --- | --- | --- |
+| HTTP stream | 26 of 27 | 652 ms |
+| Mesh | 20 of 23 | 530 ms |
+
+No run lost a picture or froze. Each failure was one hole of 26 to 341 ms in the audio, with its data in time, and all four had 1.5 cores. In the three that we read, the page's thread had just been held up for 70 to 100 ms.
+At such a load a bare loop is held up for as much as 190 ms. The player keeps only about 100 ms of audio in hand. More would add as much delay, and was not tried.
+
+## What was not mended
+
+**Short buffers.** `narrow-downlinks.toml` with four rungs broke promise 3 on 2 of 24 seeds before the rules for the default delay and the cut-over, and on 4 after them. Switches with a glitch went from 6.6 to 11.6% of 198 (simulated).
+The two worst seeds show no fault of one switch. The whole 720p rung falls into a storm of refused repairs, mid-way between keyframes that are 8.3 s apart, as that scenario does with one quality.
+A probe that ends in loss does not tell `RungChooser` that the buffer is short, so such lines climb with too little margin. That is the next thing to try.
+
+**A transcoder's lapse** still costs about 3 s. Closing the rung after 1 s instead of 2 was not built: every short lapse would then send all its viewers to a higher rung.
+
+**`edge_ladder`'s first rung** was once not the expected one. It was in 45 plain runs, and in 28 whose encoder was stopped for 1 to 4 s at its start. The encoder's catching up raised the measured rates
+up to 2.8 times, and lowered the base rung by one at most. About six times would explain the failure.
