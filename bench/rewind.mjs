@@ -18,10 +18,9 @@ import { rewindAtOnce } from "./rewinders.mjs";
 
 const { HOURS = 3, SEEKS = 20, CROWD = 333 } = process.env;
 const [LENGTH_S, CLIP_S, DELAY_MS, CROWD_MS, ORIGIN_KBPS, EDGE_KBPS] = [HOURS * 3600, 64, 2000, 30_000, 300_000, 100_000];
-const LOOP_S = CLIP_S + 1024 / 48_000; // The audio has one more frame.
 isolate();
 
-const apartS = (a, b) => Math.abs(a - b - LOOP_S * Math.round((a - b) / LOOP_S));
+const apartS = (a, b) => Math.abs(a - b - CLIP_S * Math.round((a - b) / CLIP_S));
 const quantiles = (values) => [0.5, 0.9, 1].map((share) => Math.round([...values].sort((a, b) => a - b)[Math.ceil(share * values.length) - 1])).join(" / ");
 
 async function openEvent(show, internet) {
