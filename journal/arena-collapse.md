@@ -45,3 +45,6 @@ A stream also brings whole seconds where a repair brings the missing packets. So
 
 The last row also has [the lossless step down](switching.md), and its event ends 8 s sooner. These parts were not measured apart. Its bitrate was 1,366 kbit/s against 1,448, and servers sent 46% against 44%.
 Keeping lasting use to 45% of an edge's line, in place of 60%, gained nothing more, and cost 120 kbit/s.
+
+A fresh seed, 11, gave 1.5% bad minutes. One viewer broke promise 3: its downlink narrowed in the second in which its edge died.
+With 300 viewers and two seeds, the finals and the homes gave the same figures as before these changes.

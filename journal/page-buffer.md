@@ -18,7 +18,7 @@ Joiners come all the time, and a fifth of the viewers are paused or cut off. Eac
 
 | Step | Bad minutes | Broke promise 3, in 1,000 viewers | Played behind, p50 |
 | --- | --- | --- | --- |
-| Before | 4.2%, of which 0.9 from narrowed downlinks | 9, of which 4 narrowed | 1.55 s |
+| Before | 4.2%, of which 0.9 from narrowed downlinks | 9, of which 4 were narrowed | 1.55 s |
 | The delay's rules, and the older keyframe after a fault | 2.9% | 14 | 1.77 s |
 | No narrowing in the event from here on. The files wait, and are not measured | 1.2% | 5 | 1.71 s |
 | An older first keyframe | 0.9% | 6 | 1.80 s |

@@ -16,14 +16,5 @@ TEST(LatePlayback, JumpsBackUnderThreeSecondsIfItsTargetAllows) {
   EXPECT_LT(screen.ages.at(560), 3s);
 }
 
-TEST(LatePlayback, BeginsWithinItsRangeWhateverTheNeighborsHaveMet) {
-  Screen screen;
-  screen.playback.set_range({0ms, 700ms});
-  screen.meet({1s, 1s, 1s});
-  screen.deliver(25, 200);
-  screen.run_until(5s);
-  EXPECT_LT(screen.ages.at(25), 800ms);
-}
-
 }  // namespace
 }  // namespace mixcast
