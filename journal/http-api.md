@@ -42,4 +42,6 @@ A drained edge does not exit, since its unit would start it again a second later
 - That let a standby begin the next event 3.5 s before the primary had left the last. A new viewer asked the primary's tracker, was told "ended", and exited (`product.next_event`). A standby now waits as long as the primary.
 - A page asked for `event.json` every 50 ms times the audience, which is 14 hours for a million. It would have seen neither a new title nor the next match.
 - An edge's HTTP streams ended only because its process did. The idle edge has to end them (`product.edge` hung).
-- A restarted server used to begin the next event alone, while its partner went on telling latecomers of the last. The shared counter brings the partner along.
+- At first an ended server followed the shared counter, whoever had raised it. A standby that merely came back after an End then reopened the primary, and ended the replay. Now only an order is followed.
+- "The encoder stays on" was wrong for a standby that was away during a change of the key. It admitted the old key before it had read etcd (3 of 4 tries), and published that encoder after a failover.
+  A key now carries the time of its change, and whoever came later is dropped. Refusing all encoders until etcd answers would lose the input whenever etcd is down.
