@@ -82,6 +82,7 @@ Simulated: 80 viewers of the arena's classes at two edges, half of them narrowed
 | After | 2 | 3.3% | 1,301 | 5.9 s |
 
 The bitrate was lower on all four seeds, and that was not traced. These runs were made before the last three kept rules of the table above.
+With those, and with the [page's own buffer](page-buffer.md), four fresh seeds gave 6, 2.2%, 1,686 kbit/s and 5.1 s.
 
 ## The two tests afterwards
 
@@ -95,9 +96,13 @@ Both stories ran with logging and at a random moment of the keyframe interval, o
 No run lost a picture or froze. Each failure was one hole of 26 to 341 ms in the audio, with its data in time, and all four had 1.5 cores. In the three that we read, the page's thread had just been held up for 70 to 100 ms.
 At such a load a bare loop is held up for as much as 190 ms. The player keeps only about 100 ms of audio in hand. More would add as much delay, and was not tried.
 
+On the final code the unchanged tests passed 13 of 13 and 12 of 13 times, at a load of 50 to 110. The mesh's failure was a hole of 50 ms in the audio, on 1.5 cores. That run had no log.
+The hole came just after a switch point that was 0.7 s old at the fall, so a late piece is as likely as a held-up thread. Pushing the backlog in one flight would save that case about two round trips.
+
 ## What was not mended
 
 **Short buffers.** `narrow-downlinks.toml` with four rungs broke promise 3 on 2 of 24 seeds before the rules for the default delay and the cut-over, and on 4 after them. Switches with a glitch went from 6.6 to 11.6% of 198 (simulated).
+The final code held on 54 of 60 fresh seeds, at 1,794 kbit/s and with 9.3%. [Earlier sets](switching.md) held on 59 at 2,198; we did not find what lies between.
 The two worst seeds show no fault of one switch. The whole 720p rung falls into a storm of refused repairs, mid-way between keyframes that are 8.3 s apart, as that scenario does with one quality.
 A probe that ends in loss does not tell `RungChooser` that the buffer is short, so such lines climb with too little margin. That is the next thing to try.
 
