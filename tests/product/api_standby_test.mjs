@@ -79,7 +79,7 @@ describe("a pair", { concurrency: true }, () => {
     await until("the encoder is dropped", async () => (await second.get("encoders")).encoders.length === 0, 20);
   });
 
-  story("an ended server stays ended when its partner restarts, until the API begins the next event", async (show, pair) => {
+  for (const cause of ["an order", "video"]) story(`an ended server stays ended when its partner restarts, until ${cause} begins the next event`, async (show, pair) => {
     await show.makeClip("clip.ts", 60);
     const apis = [await start(pair, 0), await start(pair, 1)];
     pair.feed(pair.hosts);
@@ -87,13 +87,18 @@ describe("a pair", { concurrency: true }, () => {
     const [primary, standby] = await pair.settled();
     const api = apis[primary.index];
     await api.ok("POST", "events/1/end");
+    await pair.encoder.stop();
     await primary.says(/tells latecomers/);
     await standby.stop("SIGKILL");
     await start(pair, standby.index);
     await until("it has heard of the partner's event", () => api.get("events/2"));
     await sleep(7000); // Longer than a server leaves its viewers after an End.
     assert.equal((await api.get("events/2")).state, "starting");
-    assert.equal((await api.ok("PUT", "events/2")).state, "open");
+    const status = await api.get("status");
+    assert.deepEqual([status.state, status.event.id, status.offers_next], ["ended", 1, true]);
+    if (cause === "an order") return assert.equal((await api.ok("PUT", "events/2")).state, "open");
+    pair.feed(pair.hosts);
+    await until("it has followed", async () => (await api.get("events/2")).state === "open");
   });
 
   story("without etcd nothing is confirmed, and an etcd that comes back empty is filled again", async (show, pair) => {

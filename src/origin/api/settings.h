@@ -32,7 +32,7 @@ struct Settings {
 
   // These three only ever advance, so partners need not agree on who changed them last.
   EventNumber event = 1;
-  EventNumber ordered = 0;  // The newest that the API has begun. Partners do not follow a mere restart.
+  EventNumber ordered = 0;  // The newest that the API has begun, or that went on air. Partners follow it.
   std::map<EventNumber, std::uint32_t> ended;  // Each with its ordinal in the archive, or 0.
 
   [[nodiscard]] std::string poster_name() const;

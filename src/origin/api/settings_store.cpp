@@ -75,6 +75,10 @@ void SettingsStore::join_newest() {
   });
 }
 
+void SettingsStore::note_order(EventNumber event) {
+  post([this, event] { settings_.ordered = std::max(settings_.ordered, event); });
+}
+
 // The end is a fact whether or not etcd hears of it now.
 void SettingsStore::note_end(std::function<std::uint32_t()> find_ordinal) {
   post([this, find_ordinal = std::move(find_ordinal)] {

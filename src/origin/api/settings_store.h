@@ -50,6 +50,8 @@ class SettingsStore {
   void enter_newest();
   // It carries video, though its event is over. So it is in the newest event, or has begun another.
   void join_newest();
+  // Partners should enter that event. They hear so once etcd does.
+  void note_order(EventNumber event);
   // Its event has ended. `find_ordinal` is called first, on the store's thread.
   void note_end(std::function<std::uint32_t()> find_ordinal);
   // Waits for all that has been asked. Later requests are not carried out.

@@ -164,6 +164,7 @@ class Director {
     if (ended_ || input_ended_ || end_requested()) return;
     const Conditions& now = stock.conditions;
     check_event(now.stands_by() ? now.standby->partner_acts && !now.standby->not_ready : stock.has_input);
+    if (stock.has_input && !now.stands_by()) station_.note_on_air();
     for (api::Notification& each :
          notifier_.weigh({event_number(), stock.has_input, now.stands_by(), verdict.advice}))
       controls_.webhooks.send(std::move(each));

@@ -59,6 +59,13 @@ void Station::note_start(const std::string& page_link) {
   show_addresses(page_link);
 }
 
+void Station::note_on_air() {
+  const auto now = controls_.store->now();
+  if (now->settings.ordered >= now->own_event || std::exchange(announced_, now->own_event) == now->own_event)
+    return;
+  controls_.store->note_order(now->own_event);
+}
+
 // Partners give the message one id, so that a receiver takes it once.
 void Station::note_end(SegmentId last_end) {
   controls_.phase = api::Phase::kEnded;

@@ -16,9 +16,11 @@ class Station {
 
   // An event's origin runs, with its watch page at that link.
   void note_start(const std::string& page_link);
+  // This server publishes, so partners that are still in the last event should follow. It does not block.
+  void note_on_air();
   // That event's end is in the archive. Its segments lie above `last_end`. It does not block.
   void note_end(SegmentId last_end);
-  // Whether the API, here or at a partner, has begun a later event than this server's, and its time has come.
+  // Whether a later event than this server's has been ordered or is on air, and its time has come.
   [[nodiscard]] bool is_behind() const;
   void move_on();
 
@@ -39,6 +41,7 @@ class Station {
   api::Controls controls_;
   std::optional<ControlRoom> room_;
   Instant ended_at_ = kLongAgo;
+  api::EventNumber announced_ = 0;
   bool has_started_ = false;
   std::string stream_key_;  // That mixcast-ingest has. Only for the store's thread.
   std::mutex addresses_mutex_;
