@@ -45,3 +45,13 @@ A drained edge does not exit, since its unit would start it again a second later
 - At first an ended server followed the shared counter, whoever had raised it. A standby that merely came back after an End then reopened the primary, and ended the replay. Now only an order is followed.
 - "The encoder stays on" was wrong for a standby that was away during a change of the key. It admitted the old key before it had read etcd (3 of 4 tries), and published that encoder after a failover.
   A key now carries the time of its change, and whoever came later is dropped. Refusing all encoders until etcd answers would lose the input whenever etcd is down.
+
+## When an ended server follows its partner
+
+A server that restarts after an End begins the next event. Its partner had three rules in turn.
+
+| The partner follows | Result |
+| --- | --- |
+| Any later event | A mere restart ended the replay, and took the ended server out of "ended" (2 of 6 random days). |
+| Only an event that the API began | The next match ran without a standby, and edges offered the last match's past (2 of 2). |
+| An event that the API began, or that is on air | Kept. `product.api_standby` tests both ways. |
