@@ -39,6 +39,34 @@ Thirteen schedules had a moment twice or out of order, all with a step back in t
   The random story that had shown it on real processes failed once more before the change, and held after it.
 - **"A server took over before it had caught up" (93002970)** was the checker's fault. A hung disk stored a backlog 20 ms before the takeover. Nobody had published it, and no packet could have told of it.
 
+## Fresh schedules
+
+The aim of no wrong success is missed. Of 7,000 harsh simulated schedules after these fixes (5,000 from seed 130000000, and 2,000 from 140000000), ten broke a promise.
+A run of 20,000 ordinary schedules did not finish on a busy machine.
+
+| Seeds | What happened | State |
+| --- | --- | --- |
+| 130003284 | A wrong success. Both disks were replaced, and etcd forgot. | No fix. |
+| 130004532 | A wrong success. A server that began blind was restarted before it heard its partner, and then vouched. | Open. It needs a stored mark that no partner has ever been heard. |
+| 140001748 | A wrong success, without 18 frames of kept input. It broke before these fixes too. | Not traced. |
+| 130002560, 130003081, 140000576 | Frames out of order, in an export that fails. | Not read; they look like the inputs that share no picture. |
+| 130000406, 130000409, 130002473, 140000967 | False alarms. Kept input settles the middle two. | Left. |
+
+## Random days on real processes
+
+39 days ran with fresh seeds, about half of them by SRT, at a load of 70 to 280. Five failed.
+
+- **An encoder that ran slow dropped frames in an outage of one server's line.** Its timestamps were not trusted, so the jump counted as one frame, and that server dated all later input 14 s too early. It had no tie at the next failover.
+  Such a jump now takes its time. One of four repeats showed this cause, and the fix has only a unit test.
+- **A seam just after End failed the event's export**, which has no byte from beyond it. That folder now exports, and the seed held once since.
+- **Three times an ended server followed its restarted partner into the next event.** It no longer does, but its status still says that it starts.
+
+## The size of the code
+
+The archive, failover, joiner and export have 16,800 lines, against an aim of 9,500. Little of that proved to be replaced.
+The lone origin's witness rules were cut down, and had to come back. Notes have not replaced the spares' marks, since a `kSpare` note is only a mark on its way to a partner.
+Splitting the election and the partnership by job added lines.
+
 ## What has no fix
 
 In each row two histories leave the same bytes on every disk, in etcd and at every tracker, and need opposite answers.
