@@ -26,3 +26,8 @@ within 9 s. With the video's source named, Chromium reaches 1.4 to 1.7 Mbit/s in
 `maintain-resolution` it stayed at 480p and 1.8 Mbit/s.
 
 The fuzzers `sdp` and `rtp` ran for 40 s each (143,449 and 166,635 runs), and found nothing.
+
+## A test that failed now and then
+
+`product.whip` failed once with every picture recorded and no NACK. A log of the line showed the cause: Chromium often repeats its last packet unasked, as padding.
+That mended 8 of 18 losses before the next packet could reveal them. The test's line now loses that copy too, and its assertions are unchanged.

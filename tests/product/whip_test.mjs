@@ -43,13 +43,16 @@ async function publish({ url, key, codec = "video/H264", via, forges = false }) 
 }
 
 // Passes UDP on to the origin, but for the 10th, 20th and 30th packet of video.
+// Chromium may repeat its last packet unasked, as padding. That copy is lost too, so only a NACK can mend the gap.
 async function openLossyLine(show) {
-  const line = { videoPackets: 0, videoType: NaN };
+  const line = { videoPackets: 0, videoType: NaN, rtxType: NaN };
   const front = createSocket("udp4");
   await once(front.bind(0, show.newHost()), "listening");
   const backs = new Map();
   front.on("message", (packet, { port, address }) => {
-    if (packet[0] >> 6 === 2 && (packet[1] & 0x7f) === line.videoType && [10, 20, 30].includes(++line.videoPackets)) return;
+    const type = packet[0] >> 6 === 2 && packet[1] & 0x7f;
+    if (type === line.videoType) ++line.videoPackets;
+    if ([line.videoType, line.rtxType].includes(type) && [10, 20, 30].includes(line.videoPackets)) return;
     if (!backs.has(port)) backs.set(port, createSocket("udp4").on("message", (reply) => front.send(reply, port, address)));
     backs.get(port).send(packet, PORT, show.origin);
   });
@@ -91,6 +94,7 @@ test("a browser publishes by WHIP", () =>
     const viewer = view(show, "viewer");
     const { text, session } = await offer({});
     line.videoType = Number(text.match(/rtpmap:(\d+) H264/)[1]);
+    line.rtxType = Number(text.match(/rtpmap:(\d+) rtx/)[1]);
     const sent = () => page.evaluate(async () => [...(await window.connection.getStats()).values()].find(({ type, kind }) => type === "outbound-rtp" && kind === "video"));
     await until("it has been asked for five keyframes", async () => (await sent()).keyFramesEncoded > 5 && line.videoPackets > 60);
     await until("the viewer plays", () => viewer.events("played").length > 30);
