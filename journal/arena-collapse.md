@@ -48,3 +48,15 @@ Keeping lasting use to 45% of an edge's line, in place of 60%, gained nothing mo
 
 A fresh seed, 11, gave 1.5% bad minutes. One viewer broke promise 3: its downlink narrowed in the second in which its edge died.
 With 300 viewers and two seeds, the finals and the homes gave the same figures as before these changes.
+
+## The arena itself
+
+`mixcast-lab sim arena.toml --seed S`, with its 4,000 viewers and fresh seeds. Each cell has 3fb059f3, and then cc6b3416. The arena still fails promise 3, and no other.
+
+| Seed | Broke promise 3 | Bad minutes, % | Worst class, % | Start p99, s | Crowd's p99, s | Played behind, p50, s | Mean kbit/s | Servers, % |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 8701 | 140, 21 | 15.8, 1.9 | 33, 5.5 | 5.0, 2.3 | 7.4, 3.1 | 2.0, 1.8 | 1,869; 2,027 | 32, 28 |
+| 8702 | 62, 17 | 6.3, 1.7 | 15, 5.5 | 2.6, 2.2 | 3.8, 2.6 | 1.8, 1.8 | 1,946; 2,020 | 30, 28 |
+| 8703 | 133, 27 | 10.4, 3.5 | 27, 13 | 3.5, 2.2 | 4.8, 2.7 | 2.0, 1.8 | 1,875; 1,943 | 32, 32 |
+
+None of these collapsed before as 8101 did, and 8101 was not run again. Seed 8703 has a burst of flaws from 110 to 120 s, when the dead edge returns. It was not traced.
