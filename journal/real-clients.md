@@ -48,7 +48,8 @@ The other four promises held in every run. `neighbors_max` was 23 to 25, counted
 
 **The later commit is worse.** It has fewer glitches before the edge dies at 80 s, and then collapses until 110 s on every seed. In each of its runs the edges cut their rate 16 to 21 times.
 Between the two commits, pages got a buffer of their own and an older first keyframe, roots got precedence, and the clients' loop changed. The likely cause is the rule by which a page with a low buffer opened an HTTP stream.
-92125dbc deletes it, and these runs have not been repeated since.
+92125dbc deletes it, **and one run after that collapsed too**: at e25709b3, seed 8601 broke promise 3 for 287, with 58% of minutes bad, 1,216 kbit/s and 66% from servers.
+That run was on another machine, and its clients took about 25 of the 32 cores, so a shortage of CPU is not ruled out.
 The simulator shows the same collapse: at 4f159aa6, just before that fix, seed 8601 cut to 112 s broke promise 3 for 222, with 39% of minutes bad.
 
 ## Wrong turns
