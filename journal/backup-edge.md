@@ -25,3 +25,9 @@ Simulated: the arena's audience and faults with its 720p rung alone, 400 viewers
 - **Roots of a shard took lanes from the origin.** A supplier one hop from the source counted as near the origin, so any broken lane at an edge led there, and the origin charged no toll.
   In `browsers.toml` with an edge, native viewers held 0.2 to 0.7 lanes each at the origin. It now counts as a second backup.
 - The first test on real processes passed without the backup, even at a delay of 700 ms: eight viewers on loopback are simply served by the origin. It now checks who granted the lanes, and when.
+
+## Pages at a feeder
+
+`product.edge_browser` failed 3 of 20 runs on three cores each: after its edge's death the page reached the new shard, but took only one to five lanes there.
+It had met the new edge's feeder in the origin's mesh, and a feeder's lanes bear no toll. Waiting until the new edge had room did not help (1 of 8 of those runs).
+A feeder now answers no browser, and the test passed 40 of 40, twelve of them under the sanitizers. A toll on all servers would cover native viewers too, but no message marks a server.

@@ -16,6 +16,8 @@ class Feeder final : public Node {
       : relay_(relay), registration_(registration), survey_(std::move(survey)) {}
 
   void handle_datagram(Instant now, const Datagram& datagram) override {
+    // A page belongs at a shard. It would take the feeder for a viewer, whose lanes are free, and keep them.
+    if (datagram.from.browser) return;
     if (!registration_.handle_datagram(datagram)) relay_.handle_datagram(now, datagram);
   }
   void handle_wakeup(Instant now) override {
