@@ -36,3 +36,10 @@ The ladder's new scripts took that gain back: on a busy machine, the plain real-
 
 The sanitized scenario tests found two faults that the plain build passed over: the auction read past its last place when a neighbor returned to a rung,
 and a lane was paused after it had lost its order.
+
+## Fewer sanitized scripts
+
+At 00ecd090 the real-time pass took 600 s. Its 59 sanitized scripts took 2,101 of its 6,510 test-seconds, and each repeats a plain script.
+So the rule is turned round: a script runs under the sanitizers in CI only if it is on a list, which has 25 that between them reach every
+port and parser. A new script then costs one run, not two. `make sanitize` runs them all. No limit, seed or workload changed.
+Each run of a real-time test is also a chance of a failure by luck, and that weighed in the choice.

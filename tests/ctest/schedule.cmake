@@ -35,6 +35,14 @@ set(longest_stories
   Succession.NoSegmentIsLostWhenEveryRootLeaves Succession.NoSegmentIsLostWhenEveryRootCrashes Small/Stuffing)
 list(JOIN longest_stories | longest_stories)
 
+# These scripts take real clients and bad input to each part of the sanitized servers. The others repeat those paths.
+set(sanitized_scripts
+  bad_input odd_input senders files ways_in whip ladder mishaps  # Input.
+  api api_standby api_edge next_event export two_server_encoder  # The API, failover and the archive.
+  edge edge_ladder edge_stages edge_trust relay tickets strangers  # Edges and trackers.
+  edge_browser page_stream hls_relays rewind_trust)  # WebRTC, the HTTP stream, HLS and rewind.
+list(JOIN sanitized_scripts | sanitized_scripts)
+
 foreach(test IN LISTS tests)
   string(REPLACE "sanitized." "" name "${test}")
   cores_of("${name}" cores)
@@ -54,11 +62,9 @@ foreach(test IN LISTS tests)
     set_tests_properties("${test}" PROPERTIES COST 10)
   endif()
 
-  # Of the random failovers, the first two batches in twelve stay. These scripts test the page or FFmpeg.
-  set(scripts "true_picture|player|fan|own_site|page_(ladder_.*|menus|rungs|status)|transcoder")
-  # Real browsers meet the sanitized servers in edge_browser, page_stream, safety_net and hls.
-  string(APPEND scripts "|watch_page|first_picture|embed|page_tracks|source_to_screen|demo")
-  if(prefix AND name MATCHES "${longest_stories}|Faults.BreakNoPromise/([2-9]|1[0-9])|^product.(${scripts})$")
+  # Of the random failovers, the first two batches in twelve stay.
+  if(prefix AND (name MATCHES "${longest_stories}|Faults.BreakNoPromise/([2-9]|1[0-9])"
+                 OR (name MATCHES "^product\\." AND NOT name MATCHES "^product.(${sanitized_scripts})$")))
     list(APPEND labels long)
   endif()
   set_tests_properties("${test}" PROPERTIES LABELS "${labels}")
