@@ -80,7 +80,9 @@ Result<> judge(const Recording& recording, const ArchiveFlags& flags) {
     warn(fmt::format("video was lost on its way to the origin, first at {} ({} time(s) in all)",
                      to_local_time(*gaps.begin()), gaps.size()));
   for (const auto [first, last] : recording.replaced())
-    inform(fmt::format("another version is exported in place of these: --segments {}-{}", first, last));
+    inform(fmt::format(
+        "some video is stored twice, as after a failover; --segments {}-{} exports the unused copy", first,
+        last));
   std::vector<std::string> missing{recording.holes().begin(), recording.holes().end()};
   if (recording.open_end()) missing.push_back(*recording.open_end());
   return weigh("export", missing, flags);

@@ -60,8 +60,9 @@ std::vector<Advice> Judge::confirm(const std::vector<Advice>& advice) {
   }
   for (const auto& [topic, over] : earlier) {
     if (!over.told) continue;
-    news_.push_back({.text = topic == Advice::Topic::kDoor ? "reached from outside"
-                                                           : fmt::format("over: {}", over.told->headline)});
+    news_.push_back({.text = topic == Advice::Topic::kDoor
+                                 ? "reached from outside"
+                                 : fmt::format("resolved: {}", over.told->headline)});
   }
   return confirmed;
 }
