@@ -22,6 +22,7 @@ export class Cues {
   /** @type {Map<string, number>} When each was told. Encoders repeat SCTE-35, and a player that reopens gets segments again. */
   #told = new Map();
   #refresh = 0;
+  #isSeeking = false;
 
   /** @param {() => number} shownPts Of the picture on the screen, in ms. */
   constructor(shownPts) {
@@ -39,12 +40,19 @@ export class Cues {
     this.#waiting = [...others.slice(-MOST_WAITING), { key, pts: pts ?? nextPts, detail }];
   }
 
+  /** The next picture does not follow the last. Cues that lie before it have been left out with their pictures. */
+  noteSeek() {
+    this.#isSeeking = true;
+  }
+
   /** Call several times a second, and after each picture if the player tells of them. */
   advance() {
     const shown = this.#shownPts();
+    const latestMs = this.#isSeeking ? ROUNDING_MS : LATEST_MS;
+    this.#isSeeking &&= !Number.isFinite(shown);
     const due = this.#waiting.filter(({ pts }) => ahead(pts, shown) <= ROUNDING_MS).sort((a, b) => ahead(a.pts, b.pts));
     this.#waiting = this.#waiting.filter((cue) => !due.includes(cue));
-    for (const { key, detail } of due.filter(({ pts }) => ahead(pts, shown) > -LATEST_MS)) {
+    for (const { key, detail } of due.filter(({ pts }) => ahead(pts, shown) > -latestMs)) {
       this.#told.set(key, performance.now());
       this.onCue?.(detail);
     }

@@ -132,7 +132,7 @@ export class MsePlayer extends VideoPlayer {
   }
 
   get shownPts() {
-    return this.#run?.ptsAt(this.element.currentTime);
+    return this.started ? this.#run.ptsAt(this.element.currentTime) : NaN;
   }
 
   stop() {

@@ -114,6 +114,7 @@ export class LivePlayer {
   playPast(open) {
     this.#openPast = open;
     this.reopen();
+    this.cues.noteSeek();
   }
 
   // Goes on with another kind of player, by default the best for the viewer's stream.
