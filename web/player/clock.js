@@ -6,15 +6,14 @@
 //   time on the screen = timestamp + offset
 //
 // Each arriving frame tells the least offset at which it could still be presented: its need. The offset rises at
-// once when recent needs exceed it, and otherwise glides to them plus a cushion and the fan's reserve.
+// once when recent needs exceed it, and otherwise glides to them plus a cushion and the slack, or the fan's reserve.
 
 const WINDOW_MS = 2000;
 const SAME_MOMENT_MS = 10;
 const LATEST_MS = 150;
 const MAX_JITTER_MS = 40; // Needs that have fallen by more are the viewer catching up, and are not waited for.
 const JUMP_ABOVE_MS = 300;
-const HURRY = 0.15; // The viewer changes its pace by up to a tenth.
-const DAWDLE = 0.1;
+const GLIDE = 0.15; // The viewer changes its pace by up to a tenth.
 // A muxer may gather audio into batches. Each comes up to a picture late, and a tenth of its length later still while the
 // viewer slows down. Without a cushion of this share of a batch, each would leave a hole.
 const BATCH_CUSHION = 0.5;
@@ -66,6 +65,7 @@ export class PlayoutClock {
   #cushionMs = 0;
   #advancedAt = 0;
   offset = -Infinity;
+  slackMs = 0; // As slack.js has it.
 
   constructor(reserveMs) {
     this.#reserveMs = reserveMs;
@@ -96,9 +96,9 @@ export class PlayoutClock {
     const elapsed = now - this.#advancedAt;
     this.#advancedAt = now;
     const need = Math.max(this.#picture.value, this.#sound.value - SOUND_MAY_LAG_MS);
-    const excess = this.offset - need - Math.max(this.#reserveMs, this.#cushionMs);
+    const excess = this.offset - need - Math.max(this.#reserveMs, this.#cushionMs + this.slackMs);
     if (!(this.offset >= need) || need === -Infinity) this.offset = need + this.#cushionMs;
     else if (excess > JUMP_ABOVE_MS) this.offset -= excess;
-    else this.offset -= Math.max(-DAWDLE * elapsed, Math.min(excess, HURRY * elapsed));
+    else this.offset -= Math.max(-GLIDE * elapsed, Math.min(excess, GLIDE * elapsed));
   }
 }

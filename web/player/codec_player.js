@@ -3,6 +3,7 @@
 import { PlayoutClock } from "./clock.js";
 import { FrameReader } from "./frame_reader.js";
 import { playsAudio } from "./media_source.js";
+import { MOST_SLACK_MS } from "./slack.js";
 import { Speaker } from "./speaker.js";
 import { PictureTrack, SoundTrack } from "./tracks.js";
 
@@ -58,6 +59,7 @@ class Run {
     try {
       this.#reader = (await open()).getReader();
       for (let chunk; !this.#ended && (chunk = (await this.#reader.read()).value); this.advance()) {
+        this.clock.slackMs = chunk.slackMs ?? MOST_SLACK_MS;
         this.#guarded(() => this.#add(this.frames.read(chunk)));
       }
       if (!this.#ended) this.#add(this.frames.end());
@@ -156,6 +158,7 @@ export class CodecPlayer {
   // Keeps the last picture. The next steer() begins afresh, at live.
   stop() {
     if (this.#run) this.#endRun();
+    this.#speaker.silence();
   }
 
   close() {

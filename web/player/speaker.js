@@ -3,12 +3,13 @@
 import { stretch } from "./stretch.js";
 
 const STRETCH_ABOVE_MS = 8; // Over half of stretch()'s largest step, so that it settles.
-const RESYNC_ABOVE_MS = 40;
+const RESYNC_ABOVE_MS = { late: 40, early: 120 }; // Waiting leaves a hole, so sound that is early is stretched for longer.
 const SLOW_DEVICE_S = 0.06; // Less latency than this goes unnoticed.
 
 export class Speaker {
   #context = null;
   #gain = null;
+  #pieces = null; // All that is scheduled passes this node.
   #volume = 1;
   #endsAt = 0; // Of what is scheduled, in samples of the context's time.
 
@@ -43,10 +44,17 @@ export class Speaker {
     if (!this.#running()) return;
     const late = this.#heardAt(this.#endsAt / sampleRate) - at;
     const ranDry = this.ranDry;
-    if (ranDry ? at < this.earliest : late > RESYNC_ABOVE_MS) return;
-    if (ranDry || late < -RESYNC_ABOVE_MS) this.#endsAt -= Math.round((late * sampleRate) / 1000);
+    if (ranDry ? at < this.earliest : late > RESYNC_ABOVE_MS.late) return;
+    if (ranDry || late < -RESYNC_ABOVE_MS.early) this.#endsAt -= Math.round((late * sampleRate) / 1000);
     else if (Math.abs(late) > STRETCH_ABOVE_MS) channels = stretch(channels, sampleRate, late < 0);
     this.#append(channels, sampleRate);
+  }
+
+  // Drops what is scheduled.
+  silence() {
+    if (!this.#context) return;
+    this.#pieces.disconnect();
+    this.#beginSchedule();
   }
 
   close() {
@@ -60,6 +68,12 @@ export class Speaker {
     this.#context = new AudioContext({ sampleRate, latencyHint: "interactive" });
     this.#gain = new GainNode(this.#context, { gain: this.#volume });
     this.#gain.connect(this.#context.destination);
+    this.#beginSchedule();
+  }
+
+  #beginSchedule() {
+    this.#pieces = new GainNode(this.#context);
+    this.#pieces.connect(this.#gain);
     this.#endsAt = 0;
   }
 
@@ -80,7 +94,7 @@ export class Speaker {
     const buffer = new AudioBuffer({ length: channels[0].length, numberOfChannels: channels.length, sampleRate });
     channels.forEach((wave, channel) => buffer.copyToChannel(wave, channel));
     const source = new AudioBufferSourceNode(this.#context, { buffer });
-    source.connect(this.#gain);
+    source.connect(this.#pieces);
     source.start(this.#endsAt / sampleRate);
     this.#endsAt += buffer.length;
   }

@@ -2,6 +2,7 @@
 // what it needs, and follows it. Frames wait undecoded, since a hardware decoder lends out only a few pictures.
 
 import { isOverdue } from "./gate.js";
+import { MOST_SLACK_MS } from "./slack.js";
 
 const DECODE_AHEAD_MS = 100;
 const CANVAS_TO_SCREEN_MS = 20; // A refresh, and the wait for it.
@@ -11,7 +12,7 @@ const MAX_UNDECODED = 15; // Beyond this the machine is too slow, and drops what
 // widens it, and it narrows again by a step a minute.
 const SOUND_MARGIN_MS = { least: 15, step: 15, most: 120 };
 const FRAMES_A_MINUTE = 2800;
-const SOUND_AHEAD_MS = 200; // A hidden page may be woken only ten times a second.
+const SOUND_AHEAD_MS = MOST_SLACK_MS + 150; // A hidden page may be woken only ten times a second.
 
 const smooth = (mean, sample) => mean + (sample - mean) / 16;
 
@@ -135,15 +136,15 @@ export class SoundTrack {
 
   advance(now) {
     const until = (this.#speaker.earliest ?? now) + SOUND_AHEAD_MS - this.#clock.soundOffset;
-    while (this.#waiting[0]?.pts <= until) this.#decode(this.#waiting.shift());
+    while (this.#waiting[0]?.pts <= until) this.#decode(now, this.#waiting.shift());
   }
 
   close() {
     close(this.#decoder);
   }
 
-  #decode({ pts, config, data, bornAt }) {
-    if (isOverdue(bornAt)) return;
+  #decode(now, { pts, config, data, bornAt }) {
+    if (isOverdue(bornAt - Math.max(0, pts + this.#clock.soundOffset - now))) return;
     if (String(config.description) !== this.#format) this.#decoder.configure(config);
     this.#format = String(config.description);
     this.#decoding.push(pts);
