@@ -34,6 +34,7 @@ void Stage::run_for(Duration span) {
 void Stage::start(Host host) {
   Machine& machine = machines_[host];
   log(fmt::format("server {} starts", host));
+  machine.disk.since = std::min(machine.disk.since, agenda.now());
   machine.server = std::make_unique<Server>(agenda.now(), setup, host, machine.disk, random_.next());
   machine.gave_up = false;
   Past& past = pasts_[host];
@@ -64,7 +65,7 @@ void Stage::swap_disk(Host host, Disk disk) {
   }
   checkers.note_swap(host, machines_[host].disk, disk, others);
   disk.id = ++disks_made_;
-  disk.since = agenda.now();
+  disk.since = kNever;
   machines_[host].disk = std::move(disk);
 }
 

@@ -75,7 +75,7 @@ struct Disk {
   Instant vouched_until = kLongAgo;
   HighWater key_mark;
   SegmentId id = 0;        // A copy has another.
-  Instant since = kStart;  // It has had that id.
+  Instant since = kStart;  // It has had that id. A new folder gets one at its first start.
 };
 
 // Which way packets pass.

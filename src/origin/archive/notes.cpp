@@ -11,7 +11,7 @@ namespace {
 
 constexpr std::array kExtensions{".end",  ".stop",   ".reached", ".break", ".floor", ".began",
                                  ".open", ".closed", ".over",    ".time",  ".leave", ".ahead",
-                                 ".seen", ".cutoff", ".met",     ".blank"};
+                                 ".seen", ".cutoff", ".met",     ".blank", ".blind"};
 
 Path path_of(const Path& folder, const Note& note) { return folder / name_of(note); }
 
@@ -89,8 +89,8 @@ const Note* Notes::find_end(SegmentId last) const {
   return note != of_terms.end() && note->kind == NoteKind::kEnd && note->number == last ? &*note : nullptr;
 }
 
-std::vector<Note> Notes::cuts_off() const {
-  std::vector<Note> notes{of_terms.lower_bound({NoteKind::kCutOff}), of_terms.lower_bound({NoteKind::kMet})};
+std::vector<Note> Notes::unsettled(NoteKind kind) const {
+  std::vector<Note> notes{of_terms.lower_bound({kind}), of_terms.lower_bound({kind, INT64_MAX})};
   std::erase_if(notes, [&](const Note& each) { return of_terms.contains({NoteKind::kMet, each.number}); });
   return notes;
 }

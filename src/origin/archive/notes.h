@@ -38,8 +38,9 @@ enum class NoteKind {
   kAhead,   // It is open, and had input beyond this segment, at which its successor ended the event.
   kSeen,    // A partner, etcd, a tracker or a viewer told of this segment, and it was not here.
   kCutOff,  // From this millisecond on, a server may have been replaced without hearing of it.
-  kMet,     // Voids the kCutOff with this number.
+  kMet,     // Voids the kCutOff and the kBlind with this number.
   kBlank,   // The kCutOff with this number holds for good until `time`, when a server came with another disk.
+  kBlind,   // At this millisecond, neither etcd nor every partner could tell whether the event had begun.
   kSpare,   // Only between partners: what a file of spares holds. See origin/failover/host/spare_store.h.
 };
 
@@ -86,7 +87,9 @@ struct Notes {
   // The earliest end at that segment that has a time, or null.
   [[nodiscard]] const Note* find_end(SegmentId last) const;
   // Those that are not void.
-  [[nodiscard]] std::vector<Note> cuts_off() const;
+  [[nodiscard]] std::vector<Note> unsettled(NoteKind kind) const;
+  [[nodiscard]] std::vector<Note> cuts_off() const { return unsettled(NoteKind::kCutOff); }
+  [[nodiscard]] bool is_blind() const { return !unsettled(NoteKind::kBlind).empty(); }
   [[nodiscard]] SegmentId last_end() const { return ends.empty() ? 0 : *ends.rbegin(); }
   // Whether a disk with these notes ends inside an event.
   [[nodiscard]] bool inside_event(SegmentId highest_stored) const { return highest_stored > last_end(); }

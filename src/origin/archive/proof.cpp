@@ -321,7 +321,8 @@ class Proof {
     return &*std::ranges::min_element(catalog_.runs(), {}, &StoredRun::began);
   }
 
-  // A new disk is usual at an event's beginning, so a kBlank note doubts only later gaps.
+  // A new disk is usual at an event's beginning, so a kBlank note doubts only later gaps. But a partner that
+  // knew nothing of the event may have published any input that it still had.
   void check_cut_off(const Note& note) {
     const EventTime since{note.number * 1ms};
     const EventTime until = note.time != EventTime{} ? note.time : kForEver;
@@ -330,6 +331,10 @@ class Proof {
     });
     const std::size_t index = event - events_.begin();
     if (event == events_.end() || event->began > until + kMostSkew) return;
+    if (notes_.of_terms.contains({NoteKind::kBlind, note.number})) {
+      add_gaps_until_end(index, clip_at(index, since - kLongestKept - kMostSkew), until);
+      return;
+    }
     const std::size_t earliest =
         of_events_[index].begin + (since > event->began || note.kind == NoteKind::kBlank ? 1 : 0);
     add_gaps_until_end(index, std::max(earliest, clip_at(index, since - kMostSkew)), until);

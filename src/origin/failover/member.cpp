@@ -51,6 +51,7 @@ void Member::advance(Instant now, const Fitness& health) {
   if (const Request request = partners_.take_request(); request != Request::kNone)
     election_.ask(request, now + kRequestLife);
   completeness_.advance(now, registrar_.record(), partners_.all(), copier_, health.cover, health.witnessed);
+  if (election_.may_stand()) seals_.check_sight(seals_view(now, health.clock));
   election_.advance(now, registrar_, partners_.all(), complete(now, health));
   remember_words();
   hear_of_end(now);
@@ -80,8 +81,8 @@ Fitness Member::complete(Instant now, Fitness fitness) const {
   fitness.wants_end = wants_end_;
   fitness.end_is_ordered = end_is_ordered_;
   const Term next = election_.next_term();
-  const bool is_noted =
-      seals_.is_prepared(next) || (copier_.has_unstored_notes() && !copier_.awaits_note(now));
+  const bool is_noted = (seals_.is_prepared(next) && !copier_.has_unstored(NoteKind::kBlind)) ||
+                        (copier_.has_unstored_notes() && !copier_.awaits_note(now));
   fitness.noted_term = is_noted ? next : 0;
   fitness.highest_term = std::max(fitness.highest_term, shelf.stored_term());
   return fitness;
@@ -148,8 +149,18 @@ void Member::note_terms(Instant now, std::optional<EventTime> clock) {
                                                        !missed->accounted && !copier_.has_unstored_notes() &&
                                                        !notes.find(NoteKind::kOpen, missed->replaced))
     note_open(*missed);
-  seals_.advance({now, clock, state(), partners_.all(), registrar_, completeness_,
-                  wants_end_ || state().is_ending, now - disk_since_});
+  seals_.advance(seals_view(now, clock));
+}
+
+Seals::View Member::seals_view(Instant now, std::optional<EventTime> clock) const {
+  return {now,
+          clock,
+          state(),
+          partners_.all(),
+          registrar_,
+          completeness_,
+          wants_end_ || state().is_ending,
+          now - disk_since_};
 }
 
 std::optional<Output> Member::poll(Instant now) {
@@ -220,10 +231,6 @@ const State* Member::last_word_of_holder(Term term) const {
 bool Member::has_heard_since(Instant time) const {
   return registrar_.asked() >= time ||
          std::ranges::any_of(partners_.all(), [&](const Partner& each) { return each.answered >= time; });
-}
-
-bool Member::has_heard_all_since(Instant time) const {
-  return std::ranges::all_of(partners_.all(), [&](const Partner& each) { return each.answered >= time; });
 }
 
 Status Member::status(Instant now) const {

@@ -60,7 +60,6 @@ class Member {
   [[nodiscard]] const State* last_word_of_holder(Term term) const;
   // From etcd or a partner, to a question that was put since then.
   [[nodiscard]] bool has_heard_since(Instant time) const;
-  [[nodiscard]] bool has_heard_all_since(Instant time) const;
 
   [[nodiscard]] SegmentId highest_published() const { return completeness_.highest_published(); }
   [[nodiscard]] Witness known() const { return completeness_.known(); }
@@ -85,12 +84,14 @@ class Member {
   [[nodiscard]] Election& election() { return election_; }
   [[nodiscard]] const Election& election() const { return election_; }
   [[nodiscard]] const State& state() const { return election_.state(); }
+  [[nodiscard]] Partners& partners() { return partners_; }
   [[nodiscard]] Copier& copier() { return copier_; }
 
  private:
   [[nodiscard]] Fitness complete(Instant now, Fitness fitness) const;
   void remember_words();
   void hear_of_end(Instant now);
+  [[nodiscard]] Seals::View seals_view(Instant now, std::optional<EventTime> clock) const;
   void note_terms(Instant now, std::optional<EventTime> clock);
   [[nodiscard]] bool has_the_newest(Instant now) const;
   [[nodiscard]] bool gets_copies(Instant now) const;

@@ -163,9 +163,7 @@ bool Partnership::may_trail(Instant now) {
     return (last && (*last == 0 || contains(shelf.held(), *last))) ||
            (over && shelf.stored().born > EventTime{*over * 1ms} + kMostSkew);
   });
-  // An empty disk and a wiped etcd look like a first start, but not to a partner.
-  const bool may_be_blind = appointed_ && takeover_->replaced == 0 && !member_.has_heard_all_since(elected_);
-  return !appointed_ || may_be_blind || (!replaced_.empty() && !feed_.is_live(now));
+  return !appointed_ || shelf.notes().is_blind() || (!replaced_.empty() && !feed_.is_live(now));
 }
 
 // Whether the end may leave our stream short of a replaced origin's: because End cuts off an input that is

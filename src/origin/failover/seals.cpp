@@ -21,6 +21,10 @@ bool has_unconfirmed_end(const Record& record) {
   return record.ended && record.ending == Ending::kSeen && record.published.number <= record.ended_at;
 }
 
+bool hears_all(const Seals::View& view) {
+  return std::ranges::all_of(view.partners, [&](const Partner& each) { return each.alive(view.now); });
+}
+
 // All servers are level. But a disk that is younger than a doubt cannot tell what its server did then. Unless
 // etcd has, the time until that disk came stays in doubt for good.
 void settle(const Seals::View& view, Copier& copier) {
@@ -51,7 +55,32 @@ void Seals::advance(const View& view) {
   if (copier_.has_unstored_notes()) return;
   seal_ended(view.own);
   for (const Partner& each : view.partners) seal_ended(each.state);
-  if (copier_.shelf().stocked()) seal_past_terms(view);
+  if (!copier_.shelf().stocked()) return;
+  seal_past_terms(view);
+  regain_sight(view);
+}
+
+// Between events, a wiped etcd looks like a first start, but not to a partner.
+void Seals::check_sight(const View& view) {
+  const Shelf& shelf = copier_.shelf();
+  if (view.clock && view.registrar.asked() != kLongAgo && !shelf.inside_event() &&
+      view.registrar.record().term < std::max<Term>(shelf.stored_term(), 1) && !hears_all(view) &&
+      !notes().is_blind() && !copier_.has_unstored(NoteKind::kBlind))
+    copier_.note_term(at_time(NoteKind::kBlind, *view.clock));
+}
+
+// A kBlind note that belongs to a kCutOff is settled with that.
+void Seals::regain_sight(const View& view) {
+  if (!hears_all(view) || view.completeness.incomplete()) return;
+  for (const Note& note : notes().unsettled(NoteKind::kBlind)) {
+    if (!notes().of_terms.contains({NoteKind::kCutOff, note.number}))
+      copier_.note_term({NoteKind::kMet, note.number});
+  }
+}
+
+void Seals::note_forgetting(EventTime since) {
+  const Note doubt = note_cut_off(since);
+  if (notes().is_blind()) copier_.note_term({NoteKind::kBlind, doubt.number});
 }
 
 void Seals::prepare(Term term) {
@@ -153,7 +182,7 @@ void Seals::note_lacking(const View& view) {
 // etcd may have been rolled back while we were down, and would not show it.
 void Seals::watch_restart(const View& view) {
   const auto is_alive = [&](const Partner& each) { return each.alive(view.now); };
-  if (std::ranges::all_of(view.partners, is_alive)) down_since_.reset();
+  if (hears_all(view)) down_since_.reset();
   for (std::size_t i = 0; const Partner& each : view.partners) {
     if (copier_.is_level_with(view.now, i++) && is_alive(each) && each.state.acts()) down_since_.reset();
   }
@@ -185,7 +214,7 @@ void Seals::watch_contact(const View& view) {
   const bool is_alone = std::ranges::none_of(view.partners, is_alive);
   if (has_forgotten) {
     until_etcd_answers_.reset();
-    note_cut_off(since);
+    note_forgetting(since);
   } else if (until_etcd_answers_) {
     // A rollback to what we last saw does not show, so etcd's answer only ends the time in doubt.
     const Note doubt = *until_etcd_answers_;
@@ -195,7 +224,7 @@ void Seals::watch_contact(const View& view) {
       copier_.note_term({NoteKind::kMet, doubt.number});
     }
     if (!is_silent || (partner_settled_it && is_alone)) until_etcd_answers_.reset();
-  } else if (view.own.acts() && is_silent && !std::ranges::all_of(view.partners, is_alive)) {
+  } else if (view.own.acts() && is_silent && !hears_all(view)) {
     until_etcd_answers_ = note_cut_off(since);
   }
   if (view.own.role == Role::kDeposed && is_alone && notes().cuts_off().empty() &&

@@ -10,7 +10,8 @@ namespace mixcast::standby {
 // An origin that has been replaced may have published more than anybody else knows of, under etcd's leave or
 // the organizer's order. So its successor notes the term as *open*, and only the very disk on which the term
 // *began* can *seal* it. An origin that may have been replaced unawares notes that it is *cut off*. Whoever
-// hears of a segment that has not come notes it as *seen*.
+// hears of a segment that has not come notes it as *seen*. A server that finds etcd empty, and does not hear
+// every partner, notes that it is *blind*.
 class Seals {
  public:
   // One call's arguments.
@@ -35,6 +36,8 @@ class Seals {
   // We may stand for a term only once that is noted.
   void prepare(Term term);
   [[nodiscard]] bool is_prepared(Term term) const { return notes().of_terms.contains(began(term)); }
+  // For a server that may stand. Its note must be stored before it does.
+  void check_sight(const View& view);
   void note_stood_for(Term term) { only_prepared_.erase(term); }
 
   // For a term that we have replaced, and whose holder has not said where it stopped. `fenced`: it had no
@@ -53,6 +56,8 @@ class Seals {
   void note_lacking(const View& view);
   void watch_restart(const View& view);
   void watch_contact(const View& view);
+  void note_forgetting(EventTime since);
+  void regain_sight(const View& view);
 
   Rank rank_;
   SegmentId disk_;
