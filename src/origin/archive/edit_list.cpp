@@ -73,6 +73,7 @@ class Draft {
   EditList write() {
     const joiner::Sequence sequence = joiner::sequence_of(order_);
     list_.guesses = sequence.guesses;
+    list_.skew = scenes_.skew();
     std::ranges::copy(scenes_.guesses(), std::back_inserter(list_.guesses));
     for (const Moment* moment : sequence.moments) add(*moment);
     for (const Log& run : takes_.runs()) {

@@ -40,6 +40,7 @@ struct EditList {
   std::vector<joiner::Repeat> repeats;
   std::vector<SegmentRange> replaced;  // Stored, but in no clip.
   std::vector<EventTime> input_gaps;   // Where video was lost on its way, and no other take has it.
+  Duration skew{};                     // The most by which two inputs are seen to be apart.
 };
 
 // Works out the edit list, by the rules in origin/join. It keeps no media, and owns no file or clock.

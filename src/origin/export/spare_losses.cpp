@@ -50,8 +50,10 @@ bool may_have_been_needed(const KeptLoss& loss, const EditList& list, const Clip
   const EventTime last = loss.held.last.born;
   const std::vector<Clip>& clips = list.clips;
   const bool was_pruned_into = begin == 0 && lost_before(list, catalog) != 0 && last >= clips[0].born;
-  if ((first < clips[begin].born - kDatingDoubt && !was_pruned_into) ||
-      last > clips[end - 1].born + kDatingDoubt)
+  // An input that is ahead or behind reaches further than its births, and the tie at an edge needs as much
+  // again.
+  const Duration margin = kDatingDoubt - 2 * list.skew;
+  if ((first < clips[begin].born - margin && !was_pruned_into) || last > clips[end - 1].born + margin)
     return true;
   const auto is_near = [&](EventTime from, EventTime to) {
     return from - kMostSkew <= last && first <= to + kMostSkew;

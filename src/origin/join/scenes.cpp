@@ -89,9 +89,11 @@ void Scenes::link_by_content(std::vector<Link>& links) {
       const bool is_lone = other->take->pieces.front().log->is_lone_spare();
       if (is_other_round(tie, ties.all, is_lone || showings[other].size() == 2)) continue;
       // Before format 4, a server compared its input with what was published, and then deleted nearly all
-      // that would prove the tie.
+      // that would prove the tie. But that comparison could not tell the rounds of a loop apart.
       const bool was_compared = !one->take->named || !other->take->named;
-      const bool holds = tie.proved || (was_compared && (tie.unique || tie.equal_timestamps));
+      const bool holds =
+          tie.proved || (was_compared && (tie.unique || (tie.equal_timestamps && !tie.recurs)));
+      skew_ = std::max(skew_, std::min(std::chrono::abs(tie.skew), kMostSkew));
       if (is_doubtful_replay(tie, *one, *other, all)) doubt(*other, tie);
       links.push_back({holds ? Link::Ground::kContent : Link::Ground::kLikeness, std::chrono::abs(tie.skew),
                        one, other, tie.offset});

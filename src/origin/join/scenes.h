@@ -21,6 +21,8 @@ class Scenes {
   [[nodiscard]] const std::vector<Guess>& guesses() const { return guesses_; }
   // Nothing shows that two servers have stamped one picture differently.
   [[nodiscard]] bool share_timestamps() const { return share_timestamps_; }
+  // The most by which the births of two tied shots differ, up to kMostSkew.
+  [[nodiscard]] Duration skew() const { return skew_; }
 
  private:
   struct Link {
@@ -58,6 +60,7 @@ class Scenes {
   std::vector<std::vector<Moment>> moments_;
   std::vector<Guess> guesses_;
   bool share_timestamps_ = true;
+  Duration skew_{};
 };
 
 }  // namespace mixcast::joiner

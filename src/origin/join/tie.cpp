@@ -9,6 +9,7 @@ namespace {
 // A clip that is shown twice in a row, once to each server, passes for one only if an input is later than
 // this.
 constexpr Duration kMargin = 2s;
+static_assert(overlap_for_proof(0s) == 2 * kMargin);
 constexpr Duration kLevel = 500ms;
 // A loss that the continuity counters miss spoils a picture, and must not make the input another encoder's.
 constexpr int kPicturesPerFlaw = 20;
@@ -196,10 +197,17 @@ std::optional<Tie> tie_at(const Side& one, const Side& other, Candidate candidat
   const bool in_turn = !holds && skew > std::max(shared, kMargin);
   const bool replay = !holds && skew > std::max(shared, kLevel) &&
                       (*middle > 0s ? may_be_replay(one, other, offset) : may_be_replay(other, one, -offset));
-  unique = unique && !(in_turn && (loops(one) || loops(other)));
-  return Tie{
-      offset,           *middle, beyond_doubt || (unique && equal), unique, equal, replay, evidence.first_dts,
-      evidence.last_dts};
+  const bool recurs = loops(one) || loops(other);
+  unique = unique && !(in_turn && recurs);
+  return Tie{offset,
+             *middle,
+             beyond_doubt || (unique && equal),
+             unique,
+             equal,
+             replay,
+             evidence.first_dts,
+             evidence.last_dts,
+             recurs};
 }
 
 }  // namespace

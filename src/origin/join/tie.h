@@ -15,6 +15,9 @@
 //  in each.
 namespace mixcast::joiner {
 
+// Inputs whose births are that far apart can be tied with proof if they share this much.
+constexpr Duration overlap_for_proof(Duration skew) { return skew + 4s; }
+
 struct Tie {
   std::int64_t offset = 0;  // From a timestamp in the first shot to that of the same moment in the second.
   Duration skew{};          // How much later the second has dated what they share.
@@ -24,6 +27,7 @@ struct Tie {
   bool may_be_replay = false;     // One came only when the other was over, and may be a second showing.
   std::int64_t first_dts = 0;     // Of the pictures that they share, in the first shot.
   std::int64_t last_dts = 0;
+  bool recurs = false;  // One of the inputs shows its shot again, timestamps and all.
 };
 
 // A shot among the other pictures of its input.

@@ -3,14 +3,40 @@
 #include "media/skew.h"
 #include "origin/archive/archive_reader.h"
 #include "origin/archive/catalog.h"
+#include "origin/join/tie.h"
 
 namespace mixcast {
 namespace {
 
+// How far the segments must go on beyond a file of an input that is `skew` ahead or behind.
+constexpr Duration reach_for(Duration skew) {
+  return std::max(kMostSkew, skew + joiner::overlap_for_proof(skew) + 2 * kDatingDoubt);
+}
+constexpr Duration kLongestReach = reach_for(kMostSkew);
+
+// Nothing unless the segments are unbroken from `reach` before the cuts to as long after, and have them all.
+std::optional<Duration> skew_of_repeat(std::span<const Segment> cuts, std::span<const Segment> segments,
+                                       Duration reach) {
+  const EventTime from = cuts.front().born - reach;
+  const EventTime to = cuts.back().born + reach;
+  Editor editor;
+  for (const Segment& segment : segments) {
+    if (from <= segment.born && segment.born <= to) editor.add(segment);
+  }
+  const EditList alone = editor.finish();
+  if (alone.clips.empty() || alone.clips.front().born > from + kDatingDoubt ||
+      alone.clips.back().born < to - kDatingDoubt || alone.gaps.size() > 1 || !alone.guesses.empty() ||
+      !alone.input_gaps.empty())
+    return std::nullopt;
+  editor.add_kept(cuts, false);
+  const EditList both = editor.finish();
+  return both.fills.empty() ? std::optional{both.skew} : std::nullopt;
+}
+
 bool is_redundant(const Path& data, std::span<const ChunkSummary> chunks, const Path& file,
                   const Held& held) {
-  const EventTime from = held.first.born - kMostSkew;
-  const EventTime to = held.last.born + kMostSkew;
+  const EventTime from = held.first.born - kLongestReach;
+  const EventTime to = held.last.born + kLongestReach;
   SegmentRange numbers{SegmentRange{}.last, 0};
   for (const ChunkSummary& chunk : chunks) {
     if (chunk.head.born <= to && from <= chunk.last_born)
@@ -30,19 +56,8 @@ bool is_redundant(const Path& data, std::span<const ChunkSummary> chunks, const 
 }  // namespace
 
 bool only_repeats(std::span<const Segment> cuts, std::span<const Segment> segments) {
-  const EventTime from = cuts.front().born - kMostSkew;
-  const EventTime to = cuts.back().born + kMostSkew;
-  Editor editor;
-  for (const Segment& segment : segments) {
-    if (from <= segment.born && segment.born <= to) editor.add(segment);
-  }
-  const EditList alone = editor.finish();
-  if (alone.clips.empty() || alone.clips.front().born > from + kDatingDoubt ||
-      alone.clips.back().born < to - kDatingDoubt || alone.gaps.size() > 1 || !alone.guesses.empty() ||
-      !alone.input_gaps.empty())
-    return false;
-  editor.add_kept(cuts, false);
-  return editor.finish().fills.empty();
+  const auto skew = skew_of_repeat(cuts, segments, kMostSkew);
+  return skew && (reach_for(*skew) == kMostSkew || skew_of_repeat(cuts, segments, reach_for(*skew)));
 }
 
 // A lone origin keeps only what had to wait, and so did every server before format 4.
@@ -58,15 +73,17 @@ bool Thinner::step() {
   const EventTime newest = std::ranges::max_element(*chunks, {}, &ChunkSummary::last_born)->last_born;
   for (const std::vector<Path>& files : by_writer(list_owed(data_).value_or(std::set<Path>{}))) {
     for (std::size_t i = 0; i + 1 < files.size(); ++i) {
-      const auto held =
-          needed_.contains(files[i]) || size_of(files[i]) == 0 ? std::nullopt : read_held(files[i]);
+      const auto needed = needed_.find(files[i]);
+      const bool is_judged = needed != needed_.end() && newest < needed->second;
+      const auto held = is_judged || size_of(files[i]) == 0 ? std::nullopt : read_held(files[i]);
       // Only the next file shows that a partner will not add to this one.
       if (!held || held->last.id + 1 != first_in_chunk(files[i + 1]) || held->last.born + kMostSkew > newest)
         continue;
       if (may_repeat_segments(files[i], *held) && is_redundant(data_, *chunks, files[i], *held)) {
         remove_kept(files[i]);
       } else {
-        needed_.insert(files[i]);
+        const EventTime reach = held->last.born + kLongestReach;
+        needed_[files[i]] = newest < reach ? reach : EventTime::max();
       }
       return true;
     }

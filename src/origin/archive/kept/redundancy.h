@@ -8,8 +8,8 @@ namespace mixcast {
 // A standby keeps all of its input, and most of that only repeats what its partner has published.
 
 // Removes such files where room is short: with --keep-mb, or on a disk that is nearly full. A file goes only
-// if the segments are unbroken from kMostSkew before it to as long after, and an export would take nothing
-// from it.
+// if an export would take nothing from it, and the segments are unbroken for so long before and after it that
+// the other files can still prove any seam.
 class Thinner {
  public:
   static constexpr std::uint64_t kShortOfRoom = 1 << 30;
@@ -24,7 +24,7 @@ class Thinner {
   Path data_;
   Retention retention_;
   Disk& disk_;
-  std::set<Path> needed_;
+  std::map<Path, EventTime> needed_;  // Until the segments reach that birth.
 };
 
 // The Thinner's test of one file, against segments in the order of their numbers.
