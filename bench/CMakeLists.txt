@@ -24,3 +24,9 @@ foreach(source IN LISTS sources)
       LABELS realtime PROCESSORS 4 PROCESSOR_AFFINITY ON TIMEOUT 300 ENVIRONMENT BENCHMARK_MIN_TIME=0.01)
   endif()
 endforeach()
+
+# For million/run.mjs.
+add_executable(stand_in_edge EXCLUDE_FROM_ALL million/stand_in_edge.cpp)
+set_target_properties(stand_in_edge PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+target_link_libraries(stand_in_edge PRIVATE mixcast_edge)
+add_dependencies(benchmarks stand_in_edge)
