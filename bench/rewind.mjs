@@ -14,6 +14,7 @@ import { Internet, isolate } from "../tests/product/internet.mjs";
 import { makeLadder } from "../tests/product/ladder.mjs";
 import { assertPromisesTo, recordEvents } from "../tests/product/promises.mjs";
 import { clickAt, FPS, isIn, lastShown, recordPast, watchPicturesOf } from "../tests/product/rewind.mjs";
+import { quantiles } from "./figures.mjs";
 import { rewindAtOnce } from "./rewinders.mjs";
 
 const { HOURS = 3, SEEKS = 20, CROWD = 333 } = process.env;
@@ -21,7 +22,6 @@ const [LENGTH_S, CLIP_S, DELAY_MS, CROWD_MS, ORIGIN_KBPS, EDGE_KBPS] = [HOURS * 
 isolate();
 
 const apartS = (a, b) => Math.abs(a - b - CLIP_S * Math.round((a - b) / CLIP_S));
-const quantiles = (values) => [0.5, 0.9, 1].map((share) => Math.round([...values].sort((a, b) => a - b)[Math.ceil(share * values.length) - 1])).join(" / ");
 
 async function openEvent(show, internet) {
   await makeLadder(show, { seconds: CLIP_S, rungs: [{ width: 1280, height: 720, kbps: 2300 }], options: "-force_key_frames expr:gte(t,2*n_forced)" });
@@ -38,14 +38,19 @@ async function openEvent(show, internet) {
 
 // From the click to the first picture that does not follow the one before. It has to be of that moment.
 async function seekMs(page, seconds) {
-  const clicked = page.evaluate(() => new Promise((resolve) => addEventListener("pointerup", () => resolve(performance.now()), { once: true })));
-  const aimed = page.evaluate(() => new Promise((resolve) => addEventListener("input", ({ target }) => resolve(target.valueAsNumber), { once: true, capture: true })));
+  await page.evaluate(() => {
+    window.click = {};
+    addEventListener("pointerup", () => (window.click.clicked = performance.now()), { once: true });
+    addEventListener("input", ({ target }) => (window.click.aimed = target.valueAsNumber), { once: true, capture: true });
+  });
   await clickAt(page, seconds);
+  const { clicked, aimed } = await page.evaluate(() => window.click);
+  assert.ok(aimed !== undefined, `a click at second ${seconds} gave no seek`);
   const jump = (after) => window.shown.find(({ number, at }, i, all) => at > after && Math.abs(number - all[i - 1].number) > 60);
-  const { at, number } = await (await page.waitForFunction(jump, await clicked, { polling: 200 })).jsonValue();
-  assert.ok(apartS(number / FPS, await aimed) < 2.5, `picture ${number} for second ${await aimed}`);
+  const { at, number } = await (await page.waitForFunction(jump, clicked, { polling: 200 })).jsonValue();
+  assert.ok(apartS(number / FPS, aimed) < 2.5, `picture ${number} for second ${aimed}`);
   await sleep(1500);
-  return at - (await clicked);
+  return at - clicked;
 }
 
 async function measureSeeks(page) {
@@ -53,7 +58,8 @@ async function measureSeeks(page) {
   const [cold, cached] = [[], []];
   while (targets.length < SEEKS) {
     // The clip is looped, so a picture can be told only from those that are elsewhere in it.
-    const seconds = randomInt(LENGTH_S - 60);
+    // The second click is so near to the first that it hits the slider's thumb.
+    const seconds = targets.length === 1 ? targets[0] + randomInt(45) : randomInt(LENGTH_S - 120);
     if ([0, (await lastShown(page)).number / FPS].some((other) => apartS(seconds, other) < 12)) continue;
     targets.push(seconds);
     cold.push(await seekMs(page, seconds));

@@ -25,6 +25,8 @@ const STYLE = `
   #timeline { display: block; width: 100%; height: 28px; margin: 0; appearance: none; cursor: pointer; touch-action: none;
     background: linear-gradient(90deg, var(--played) var(--share), #fff5 0) center / 100% 4px no-repeat; }
   #timeline::-webkit-slider-thumb { width: 14px; height: 14px; appearance: none; border-radius: 50%; background: var(--played); }
+  /* A click on the thumb would not seek, and in a long event it covers minutes. A finger may need it to drag. */
+  @media (pointer: fine) { #timeline::-webkit-slider-thumb { pointer-events: none; } }
   #timeline::-moz-range-thumb { width: 14px; height: 14px; border: 0; border-radius: 50%; background: var(--played); }
   .screen { --played: #fff; }
   [data-past="live"] { --played: #e5273c; }
