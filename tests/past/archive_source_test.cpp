@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "media/cutter.h"
+#include "origin/past/rung_slicer.h"
 #include "tests/past/recorded.h"
 #include "tests/support/coded_ladder.h"
 
@@ -155,6 +156,29 @@ TEST_F(Past, EachRungOfALadderHasItsOwnPicturesAndAllLanguages) {
     EXPECT_EQ(frame_hashes(played(fmt::format("r{}", rung)), "-map 0:v"),
               frame_hashes(stream, fmt::format("-map 0:v:{}", rung)));
   EXPECT_EQ(frame_hashes(played("audio"), "-map 0:a:1"), frame_hashes(stream, "-map 0:a:1"));
+}
+
+// As after a failover to a server whose transcoder was running.
+TEST_F(Past, AnotherRungStandsInUntilOneThatBeginsInMidGopHasAKeyframe) {
+  Bytes stream;
+  int pictures = 0;
+  for (const Bytes whole = encode_ladder(); const TsPacket packet : ts_packets(whole)) {
+    const bool is_lowest = packet.pid() == kVideoPid + 2;
+    pictures += is_lowest && packet.starts_unit() ? 1 : 0;
+    if (!is_lowest || pictures > 37) std::ranges::copy(packet.bytes(), std::back_inserter(stream));
+  }
+  std::vector<std::vector<Segment>> gops;
+  for (const Segment& segment : run_of(cut_by_timestamps(stream)))
+    (segment.keyframe || gops.empty() ? gops.emplace_back() : gops.back()).push_back(segment);
+  const auto shown = [&](std::size_t gop, const char* rung) {
+    Bytes media;
+    for (const Segment& each : past::RungSlicer{{}, gops.at(gop - 1), gops.at(gop)}.versions_of(rung))
+      std::ranges::copy(each.media, std::back_inserter(media));
+    return media;
+  };
+  EXPECT_TRUE(shown(1, "r2") == shown(1, "r1"));
+  EXPECT_FALSE(shown(2, "r2") == shown(2, "r1"));
+  for (const std::size_t gop : {1, 2}) EXPECT_EQ(frame_hashes(shown(gop, "r2"), "-map 0:v").size(), 30);
 }
 
 TEST_F(Past, AFileIsRefusedIfAnyByteOrItsNameOrItsKeyDiffers) {

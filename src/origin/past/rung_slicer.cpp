@@ -43,19 +43,33 @@ std::vector<Segment> RungSlicer::versions_of(std::string_view rung) const {
 std::size_t RungSlicer::place_for(std::string_view rung) const {
   const Ladder& ladder = splitter_.ladder();
   const std::size_t wanted = find_rung(ladder, rung).value_or(kTopRung) - kTopRung;
-  const auto has_video = [&](std::size_t place) {
-    return std::any_of(splits_.begin() + lead_in_, splits_.end(), [&](const LadderSplitter::Split& split) {
-      return place < split.versions.size() && split.versions[place].has_video;
-    });
-  };
   if (rung == kAudioRungName) return wanted;
   for (std::size_t place = wanted; place < ladder.size(); ++place) {
-    if (has_video(place)) return place;
+    if (is_playable(place)) return place;
   }
   for (std::size_t place = wanted; place > 0; --place) {
-    if (has_video(place - 1)) return place - 1;
+    if (is_playable(place - 1)) return place - 1;
   }
   return wanted;
+}
+
+// Whether that rung has video which goes on from the lead-in's, or begins with a keyframe.
+bool RungSlicer::is_playable(std::size_t place) const {
+  const auto has_video = [&](const LadderSplitter::Split& split) {
+    return place < split.versions.size() && split.versions[place].has_video;
+  };
+  const std::span splits{splits_};
+  if (std::ranges::none_of(splits.subspan(lead_in_), has_video)) return false;
+  if (std::ranges::any_of(splits.first(lead_in_), has_video)) return true;
+  StreamReader reader;
+  for (const LadderSplitter::Split& split : splits) {
+    if (place >= split.versions.size()) continue;
+    for (const TsPacket packet : ts_packets(split.versions[place].media)) {
+      const PacketReading& reading = reader.add(packet);
+      if (reading.is_video && !reading.judged.empty()) return reading.judged.front().keyframe;
+    }
+  }
+  return false;
 }
 
 }  // namespace mixcast::past

@@ -22,11 +22,12 @@ class RungSlicer {
 
   [[nodiscard]] const Ladder& ladder() const { return splitter_.ladder(); }
   // The versions that are not empty. A player can begin with each keyframe. If that rung has no video there,
-  // the next lower one that has stands in, or else the next higher.
+  // or its video begins without a keyframe, the next lower one that plays stands in, or else the next higher.
   [[nodiscard]] std::vector<Segment> versions_of(std::string_view rung) const;
 
  private:
   [[nodiscard]] std::size_t place_for(std::string_view rung) const;
+  [[nodiscard]] bool is_playable(std::size_t place) const;
 
   LadderSplitter splitter_;
   std::size_t lead_in_;
