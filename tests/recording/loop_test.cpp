@@ -94,6 +94,7 @@ TEST_P(Looping, InputThatIsAllPublishedAddsNothing) {
 
 TEST_P(Looping, InputsThatAreOverHalfARoundApartKeepItsLength) {
   const Bytes whole = run({.round = 75, .lag = -2s, .read_from = 200, .gap_from = 300, .gap_to = kFrames});
+  EXPECT_EQ(holes({}).empty(), exports(whole));
   const auto check = [&] { EXPECT_TRUE(exports(whole)); };
   GetParam() == Stamps::kGoOn ? check() : known_issue(check);
 }

@@ -83,6 +83,16 @@ bool follows_covered(const Moment& one, const Moment& next, Births& covered) {
   return !leads_up_to(one, next) && first != births.end() && *first <= next.born();
 }
 
+// Whether the show changes takes at a step in the timestamps, and only a likeness says which step that is.
+bool turns_on_likeness(const Moment& one, const Moment& next) {
+  const auto is_only_like = [](const Moment& moment, const Take& take) {
+    return std::ranges::any_of(moment.versions, [&](const Version& each) {
+      return &each.take() == &take && each.strip->proof != moment.best().strip->proof;
+    });
+  };
+  return is_only_like(one, next.best().take()) || is_only_like(next, one.best().take());
+}
+
 // A muxer need not begin its PES packets with its pictures. Another muxer's cannot be joined to those.
 bool tears_picture(const Moment& one, const Moment& next) {
   const Version& old = one.best();
@@ -131,7 +141,8 @@ Sequence sequence_of(Order& order) {
     const bool ran_beside = is_one_scene ? one->best().strip->proof != other->best().strip->proof
                                          : (one->goes_on && covered.contains(one + 1)) ||
                                                follows_covered(*one, *other, covered_births);
-    if (is_one_scene && tears_picture(*one, *other)) sequence.guesses.push_back(between(*one, *other));
+    if (is_one_scene ? tears_picture(*one, *other) : turns_on_likeness(*one, *other))
+      sequence.guesses.push_back(between(*one, *other));
     if (!ran_beside && (is_one_scene || order.compare(*one, *other).certain)) continue;
     const std::ptrdiff_t late = ran_beside && is_published(one) ? overhang(next, shown.end()) : 0;
     const std::ptrdiff_t early =
