@@ -218,8 +218,9 @@ void Checkers::check_has_all(Host host, const Disk& disk, Instant until) {
       if (published.at < until && !std::ranges::binary_search(frames, frame))
         return violate(
             Promise::kExportProved,
-            fmt::format("server {} exports {} frames without {}{}, and succeeds", host, frames.size(), frame,
-                        destroyed_.contains(id) ? ", whose disks are gone" : ""));
+            fmt::format("server {} exports {} frames without {}{}{}, and succeeds", host, frames.size(),
+                        frame, destroyed_.contains(id) ? ", whose disks are gone" : "",
+                        std::ranges::count(played_, frame) > 0 ? ", which a viewer has played" : ""));
     }
   }
 }

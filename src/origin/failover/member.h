@@ -84,7 +84,6 @@ class Member {
   [[nodiscard]] Election& election() { return election_; }
   [[nodiscard]] const Election& election() const { return election_; }
   [[nodiscard]] const State& state() const { return election_.state(); }
-  [[nodiscard]] Partners& partners() { return partners_; }
   [[nodiscard]] Copier& copier() { return copier_; }
 
  private:
