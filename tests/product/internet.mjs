@@ -75,9 +75,14 @@ export class Internet {
     }
     const blockUdp = () => shell(router.enter, "nft insert rule inet home forward meta l4proto udp drop");
     if (!udp) blockUdp();
+    // Returns the function that ends it.
+    const blockUdpTo = (host) => {
+      shell(router.enter, `nft 'table ip bar { chain forward { type filter hook forward priority filter; ip daddr ${host} meta l4proto udp drop; }; }'`);
+      return () => shell(router.enter, "nft delete table ip bar");
+    };
     const sentBytes = () => JSON.parse(shell([], `ip -json -stats link show home${number}`))[0].stats64.rx.bytes;
     const setDownlink = (kbps) => shell([], `tc qdisc replace dev home${number} root handle 1: tbf rate ${kbps}kbit burst 6400 latency 200ms`);
-    return { ip, enter: laptop.enter, sentBytes, blockUdp, setDownlink };
+    return { ip, enter: laptop.enter, sentBytes, blockUdp, blockUdpTo, setDownlink };
   }
 
   async #namespace() {

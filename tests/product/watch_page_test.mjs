@@ -115,17 +115,23 @@ test("browsers on different trackers call each other, and the loss of a tracker 
     };
     const counted = (server) => `${metric(server, "tracker_browsers")} of ${metric(server, "audience_viewers")}`;
     // The page draws the first tracker in its link. The origin's own is left out of it.
-    const open = async (...order) => {
-      const page = await openPage(show, "about:blank", { home: await internet.home() });
+    const open = async (home, ...order) => {
+      const page = await openPage(show, "about:blank", { home });
       await page.addInitScript(() => (Math.random = () => 0));
       await page.goto(show.page.replace(/#.*?\//, `#${order.map((index) => `${servers[index].ip}:7700`)}/`));
-      await untilLive(page, DELAY_MS);
       return page;
     };
 
-    const pages = [await open(0, 1), await open(1, 0)];
-    await until("each tracker has one, and counts both", () => servers.every((server) => counted(server) === "1 of 2"));
+    const pages = [await open(await internet.home(), 0, 1)];
+    await untilLive(pages[0], DELAY_MS);
+    // The origin would introduce them too, and is quicker whenever a tracker's packet is lost.
+    const home = await internet.home();
+    const unblock = home.blockUdpTo(show.origin);
+    pages.push(await open(home, 1, 0));
     await until("the call and its reply have crossed", () => servers.every((server) => metric(server, "tracker_errands_total") > 0));
+    unblock();
+    await untilLive(pages[1], DELAY_MS);
+    await until("each tracker has one, and counts both", () => servers.every((server) => counted(server) === "1 of 2"));
     for (const page of pages) await until("it is linked to the other", async () => (await statusOf(page)).neighbors === 2);
 
     await pages[0].evaluate(() => {
@@ -133,7 +139,8 @@ test("browsers on different trackers call each other, and the loss of a tracker 
       window.peer.addEventListener("status", () => window.states.add(window.peer.status.state));
     });
     await trackers[0].stop("SIGKILL");
-    pages.push(await open(0, 1));
+    pages.push(await open(await internet.home(), 0, 1));
+    await untilLive(pages[2], DELAY_MS);
     await until("the other tracker has them all", () => counted(servers[1]) === "3 of 3");
     for (const page of pages) await until("it is linked to all others", async () => (await statusOf(page)).neighbors === 3);
     assert.deepEqual(await pages[0].evaluate(() => [...window.states]), ["live"]);
