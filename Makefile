@@ -33,12 +33,14 @@ tests: all
 
 # Every test. Those on virtual time share the machine with each other and with the compilers. Then each real-time test
 # gets cores of its own (tests/ctest). FULL=1 adds lint, the saved simulations, the sanitizers and the fuzzers.
+# An origin publishes only what it has synced, so the compilers' output is flushed before the real-time tests.
 test:
 	@tools/install-packages build wasm test package $(if $(FULL),fuzz tidy)
 	$(MAKE) -j -O virtual-tests $(if $(FULL),sanitized-virtual-tests simulate fuzzers lint)
 	$(if $(FULL),fuzz/run $(BUILD)-fuzz 10 $(JOBS))
 	@mkdir -p $(BUILD)/realtime
 	@echo 'subdirs("$(abspath $(BUILD))" $(if $(FULL),"$(abspath $(BUILD))-sanitize"))' > $(BUILD)/realtime/CTestTestfile.cmake
+	sync
 	$(CTEST) $(BUILD)/realtime -L realtime -LE long
 
 # A quick answer: the format, and the tests on virtual time.
