@@ -16,7 +16,7 @@ A prototype joined real FFmpeg output 340 times. Counts are exact / named / sile
 | Each track at a PES boundary that both muxers have | 269 / 71 / 0 |
 | Each track where the new take begins a PES packet, with the old one shortened | 337 / 3 / 0 |
 
-The last needs no codec and no new timestamp. [The manual](../docs/joining.md) has the rules. The old editor laid one version over another, and filled in kept input by
+The last needs no codec and no new timestamp. [The manual](../docs/spec/joining.md) has the rules. The old editor laid one version over another, and filled in kept input by
 separate rules. The new one ties all shots into scenes, picks the best version of each picture, and only then orders the scenes. So runs and spares share one set of rules.
 
 ## What the trial found
