@@ -112,7 +112,7 @@ bench: all
 
 # MODE=run compares them as real processes.
 compare: all
-	@tools/compare $(BUILD)/bin/mixcast-lab $(MODE) $(SCENARIO) "$(SEEDS)" $(JOBS) docs/strategies.svg
+	@tools/compare $(BUILD)/bin/mixcast-lab $(MODE) $(SCENARIO) "$(SEEDS)" $(JOBS) $(BUILD)/strategies.svg
 
 demo: all
 	@tools/install-packages demo

@@ -36,3 +36,15 @@ No probe packets are needed to see how long packets lie unread: none can be olde
 
 Time namespaces shift only the monotonic clocks, so `clock_skew_s` preloads libfaketime. That does not shift the kernel's
 stamps on datagrams, which is why the host compares those with the raw system call.
+
+## Shaping 1,000 processes without netem
+
+Tried, and it works. In one network namespace each host binds 10.1.x.y and is seen by others as 10.2.x.y, which routes into
+TUN devices. A forwarder rewrites both addresses and applies the links and NATs. With stand-ins that did no coding or
+cryptography, 455,000 packets a second cost 6 cores in the forwarder and 10 in the processes, or 2.8 and 5.8 when the
+processes woke only every 5 ms. Delivery was under 0.4 ms late at the 99th percentile.
+
+- Use one TUN a thread, routed by source, with real-time priority and timed polling. Without root it ran 25 ms late or more at this size.
+- The default `txqueuelen` of 500 drops packets; 16384 works.
+- Move the `local` routing rule last, or traffic to 10.1.x.y bypasses the shaping.
+- Time spent unread in a TUN shows only with probe packets. `ru_maxrss` is inherited across exec.

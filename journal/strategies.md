@@ -96,3 +96,7 @@ since it too forwards before it decodes. The price is a third of all packets was
 
 Gates do wait for each other in circles, as the model warned. A viewer that has stood still for 250 ms tells its rank, and
 neighbors with less may order the difference. What is left of the tail is joiners, above all while the audience grows fast.
+
+`make compare` drew this chart of the strategies, with the mesh of that time:
+
+![The strategies compared](strategies.svg)

@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each: how it showed, its cause, the fix, its test, who found it, and what the fix cost. The [README](../../README.md#known-issues) has those that are open.
+One file for each: how it showed, its cause, the fix, its test, who found it, and what the fix cost. The [README](../../docs/open-bugs.md) has those that are open.
 
 - [After a day in one term, a pair could not be restarted, or its export failed for good](a-day-in-one-term.md)
 - [A reserved sample rate gave the page's sound no time](aac-rate-gives-no-time.md)

@@ -5,7 +5,7 @@
 **Cause.** Nothing counted the whole line. Once it overflowed, every handshake repeated itself, and it never drained. Browsers that were in kept asking for candidates, since
 calls by way of a new neighbor failed for want of credit, and each of a browser's connections asked the tracker for its address.
 
-**Fix.** [The tracker meters its port](../../docs/browsers.md#channels), and what no joiner waits for gives way. A browser that is in asks seldom, and takes its address from a native neighbor, until a call fails
+**Fix.** [The tracker meters its port](../../docs/spec/page.md#data-channels), and what no joiner waits for gives way. A browser that is in asks seldom, and takes its address from a native neighbor, until a call fails
 by that one's word. An introducer pays for a first call with padding, so the bound on amplification stands. A waiting phone keeps its links for 6 s. A joiner that was told to wait no longer says that no tracker answers.
 
 | The first 36 s, seed 201, simulated | Broke promise 3 | A tracker's peak, of 312 kB/s |

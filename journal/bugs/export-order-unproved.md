@@ -5,7 +5,7 @@
 **Cause.** Versions that share no frame were ordered by their timestamps, or by their births. Over RTMP the first say nothing, and the second may be 8 s apart.
 
 **Fix.** No more cases, but one check: wherever a version meets another in the export, their order must be proved, or the export names the place and fails.
-[The archive's guide](../../docs/archive.md#the-proof) lists the proofs. Timestamps are one only if all servers got the same. Our RTMP muxer marks its streams in the PAT,
+[The archive's guide](../../docs/spec/recording.md#the-proof) lists the proofs. Timestamps are one only if all servers got the same. Our RTMP muxer marks its streams in the PAT,
 and in other archives a picture with two stamps, or a step back at an exact splice, shows it. A recorded exact splice now also gives the offset between two versions, if nothing refutes it.
 
 Of 10,000 other such archives (simulated), none is wrong in silence with the mark, and 11 are without it, as from older programs or two muxers. With a still

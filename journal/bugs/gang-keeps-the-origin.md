@@ -5,7 +5,7 @@
 **Cause.** A root was vouched for with a quarter of an equal share, however many starved. A place that fell free went back to the gang, whose members
 each had a fresh trial and bid 130, while an honest caller's trial ran out as it waited.
 
-**Fix.** The ledger notices a [famine](../../docs/security.md#the-ledger). Two designs were tried. Viewers that broke promise 3, by seed, all simulated:
+**Fix.** The ledger notices a [famine](../../docs/spec/defenses.md#the-ledger). Two designs were tried. Viewers that broke promise 3, by seed, all simulated:
 
 | Design | 20 and 40 honest | 80 and 160 | 80 and 480 |
 | --- | --- | --- | --- |

@@ -7,7 +7,7 @@ after the copy had stalled for 0.2 s, 91 after the copy's link had been down for
 
 **Fix.** `standby/clearance.h` holds a stored segment until a partner's heartbeat confirms its fsync, or until etcd's record says that the origin is
 alone. A partner confirms only the highest term that it knows. If only TCP is down, `standby/detour.h` carries new segments over the mesh's port.
-The receipt is in the heartbeat, and not on the link for copies, so that it serves both ways. [docs/standby.md](../../docs/standby.md#two-disks) has the rules.
+The receipt is in the heartbeat, and not on the link for copies, so that it serves both ways. [docs/standby.md](../../docs/standby.md#degraded-mode) has the rules.
 
 **Tests.** `tests/standby/two_disks_test.cpp`, and the promise "two disks" in every schedule of `mixcast-lab failover`.
 

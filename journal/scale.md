@@ -1,10 +1,10 @@
-# Scale
+# The first large simulations
 
 All of this is **simulated**: the shipped protocol objects, packet by packet, on a 32-core AMD EPYC VM.
 
 ```
 build/bin/mixcast-lab sim scenarios/finals.toml --viewers N --out out/N
-tools/draw-scale docs/scale.svg out/*/report.json
+tools/draw-scale journal/scale.svg out/*/report.json
 ```
 
 ![Delay, overhead and control traffic against the size of the audience](scale.svg)
@@ -13,7 +13,7 @@ That is seed 1, at ced8d94. Every promise held at each size. The origin grows wi
 gain little depth, and a viewer's cost is flat.
 
 At that commit and 1,000 viewers the simulator gave a p99 of 356 to 381 ms and 13.8% overhead, and real processes 387 to 393 ms and 12.5%.
-The mesh has changed much since, and the [README](../README.md#measured) has newer figures for small audiences.
+The mesh has changed much since, and the [README](../README.md#figures) has newer figures.
 The simulator does not model a viewer's turns of 4 ms, or a busy machine.
 
 ## Large runs
@@ -32,16 +32,16 @@ Every promise held in each.
 | `overload`, 20,000 | 1 | 554a08f | 208 / 367 | 0 | 8,960 | 0.29% |
 
 At ced8d94 the finals took 17 GiB and 727 minutes of CPU: 46 minutes on 20 threads of a busy machine. At 0d5ad02 they took 27 minutes on 22.
-Three things broke only at these sizes: [the origin's receivers all dying at once](../journal/standbys.md),
-[the first seconds of a crowd](../journal/crowds.md), and [the unluckiest joiner under overload](../journal/overload.md).
+Three things broke only at these sizes: [the origin's receivers all dying at once](standbys.md),
+[the first seconds of a crowd](crowds.md), and [the unluckiest joiner under overload](overload.md).
 
 `mixcast-lab sweep --seed 1 --count 1000 --max-viewers 300` drew harsh random scenarios, at that time with steady links only. All 1,000 kept every promise at ced8d94,
-but [2 or 3 in 1,000 fresh seeds did not](../journal/unseen-seeds.md).
+but [2 or 3 in 1,000 fresh seeds did not](unseen-seeds.md).
 
 ## A million, on paper
 
 - **Origin.** At today's ratio it needs 5 Gbit/s and 17,000 links. One process fills 1 Gbit/s on 0.8 cores (`origin_bench`) and keeps
   at most 8,000 links, so it would take a few named relays below it. With 1 Gbit/s alone, the trees need most of another hop: about 40 ms.
 - **Trackers.** One holds 200,000 viewers in 91 MiB and admits 20,000 a second (`tracker_bench`). Every viewer reports to every tracker,
-  so a million would need viewers to be split among them, which is not built. Browsers [need eleven](sizing.md#trackers-for-browsers).
+  so a million would need viewers to be split among them, which is not built. Browsers [need eleven](spreading.md).
 - **Viewers.** Nothing changes: none knows more than its neighbors.

@@ -1,9 +1,9 @@
 # What spares buy
 
-A *spare* is a packet dealt beyond a segment's blocks, so that one loss costs no round trip ([protocol](protocol.md)). The origin adds 5% while the
+A *spare* is a packet dealt beyond a segment's blocks, so that one loss costs no round trip ([protocol](../docs/spec/protocol.md)). The origin adds 5% while the
 audience has upload to spare. Viewers that upload nothing, as on a metered line, get none.
 
-![The p99 of decode age against overhead](../spares.svg)
+![The p99 of decode age against overhead](spares.svg)
 
 | `--spares` | `mixcast` | `greedy` | `unmixed` |
 | --- | --- | --- | --- |
@@ -17,7 +17,7 @@ audience has upload to spare. Viewers that upload nothing, as on a metered line,
 - **The first 5% take 13 ms off. The next 5% take 3**, since spares lengthen the queue behind a keyframe.
 - **On these clean lines, neither min-cost flow nor mixing is ahead.** `greedy` replaces the flow, and `unmixed` forwards the origin's rows as they came.
   Both get the same spares and all other rules. `unmixed` carries seals, which plain trees would not need: its links get 6% more, and
-  6.5 points of its overhead are theirs. [Homes](../../journal/ablations.md) is where mixing has been ahead.
+  6.5 points of its overhead are theirs. [Homes](ablations.md) is where mixing has been ahead.
 
 ```bash
 builds=()
@@ -25,5 +25,5 @@ for strategy in mixcast greedy unmixed; do
   for spares in 0 2.5 5 10; do builds+=("build/bin/mixcast-lab --strategy $strategy --spares $spares"); done
 done
 tools/scoreboard "${builds[@]}" --play finals:8 --seed 8200 --rows rows.jsonl   # about five core-hours
-tools/draw-spares docs/spares.svg rows.jsonl
+tools/draw-spares journal/spares.svg rows.jsonl
 ```
