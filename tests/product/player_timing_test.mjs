@@ -118,6 +118,14 @@ for (const [name, muxer] of Object.entries(MUXERS)) {
   }
 }
 
+test("audio that comes in batches has its slack soon after a start near to live", async () => {
+  const [browser, delayAt] = [new Browser(MUXERS["in batches"]), (ms) => 100 + 0.08 * ms];
+  await browser.run(3500, delayAt);
+  for (const end = browser.now + 1000; browser.now < end; await browser.run(STEP_MS, delayAt)) {
+    assert.ok(browser.pieces.at(-1).to - browser.now > 200, `${browser.pieces.at(-1).to - browser.now} ms in hand`);
+  }
+});
+
 for (const [delayMs, mostAddedMs] of [[200, 100], [1450, 350], [5000, 100]]) {
   test(`to a delay of ${delayMs} ms the player adds at most ${mostAddedMs}`, async () => {
     const browser = new Browser(MUXERS["one by one"]);

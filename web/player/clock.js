@@ -8,6 +8,8 @@
 // Each arriving frame tells the least offset at which it could still be presented: its need. The offset rises at
 // once when recent needs exceed it, and otherwise glides to them plus a cushion and the slack, or the fan's reserve.
 
+import { slackFor } from "./slack.js";
+
 const WINDOW_MS = 2000;
 const SAME_MOMENT_MS = 10;
 const LATEST_MS = 150;
@@ -62,10 +64,10 @@ export class PlayoutClock {
   #picture = new Need(PICTURES_COVERED);
   #sound = new Need(1);
   #reserveMs;
-  #cushionMs = 0;
+  #batchMs = 0;
   #advancedAt = 0;
   offset = -Infinity;
-  slackMs = 0; // As slack.js has it.
+  delayMs = 0; // As gate.js marks it on a segment.
 
   constructor(reserveMs) {
     this.#reserveMs = reserveMs;
@@ -88,7 +90,7 @@ export class PlayoutClock {
 
   noteSound(now, need) {
     this.#sound.note(now, need);
-    this.#cushionMs = BATCH_CUSHION * Math.max(0, this.#sound.batchMs - UNBATCHED_MS);
+    this.#batchMs = Math.max(0, this.#sound.batchMs - UNBATCHED_MS);
     this.#picture.forgetIfSilent(now);
   }
 
@@ -96,8 +98,9 @@ export class PlayoutClock {
     const elapsed = now - this.#advancedAt;
     this.#advancedAt = now;
     const need = Math.max(this.#picture.value, this.#sound.value - SOUND_MAY_LAG_MS);
-    const excess = this.offset - need - Math.max(this.#reserveMs, this.#cushionMs + this.slackMs);
-    if (!(this.offset >= need) || need === -Infinity) this.offset = need + this.#cushionMs;
+    const cushionMs = BATCH_CUSHION * this.#batchMs;
+    const excess = this.offset - need - Math.max(this.#reserveMs, cushionMs + slackFor(this.delayMs, this.#batchMs + cushionMs));
+    if (!(this.offset >= need) || need === -Infinity) this.offset = need + cushionMs;
     else if (excess > JUMP_ABOVE_MS) this.offset -= excess;
     else this.offset -= Math.max(-GLIDE * elapsed, Math.min(excess, GLIDE * elapsed));
   }

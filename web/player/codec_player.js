@@ -3,7 +3,6 @@
 import { PlayoutClock } from "./clock.js";
 import { FrameReader } from "./frame_reader.js";
 import { playsAudio } from "./media_source.js";
-import { MOST_SLACK_MS } from "./slack.js";
 import { Speaker } from "./speaker.js";
 import { PictureTrack, SoundTrack } from "./tracks.js";
 
@@ -59,7 +58,7 @@ class Run {
     try {
       this.#reader = (await open()).getReader();
       for (let chunk; !this.#ended && (chunk = (await this.#reader.read()).value); this.advance()) {
-        this.clock.slackMs = chunk.slackMs ?? MOST_SLACK_MS;
+        this.clock.delayMs = chunk.delayMs;
         this.#guarded(() => this.#add(this.frames.read(chunk)));
       }
       if (!this.#ended) this.#add(this.frames.end());

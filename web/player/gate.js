@@ -5,10 +5,9 @@
 //
 //   repeated  a player has had it, or a later one. It is decoded, but neither drawn nor heard.
 //   bornAt    its birth by uptime(). Nor is it drawn or heard once isOverdue() says so.
-//   slackMs   how long its age allows a player to hold it back.
+//   delayMs   the age at which the newest segment came.
 
 import { uptime } from "../time.js";
-import { slackFor } from "./slack.js";
 
 export const OLDEST_MS = 5950; // The promise, less a refresh or two.
 const LONGEST_TRANSIT_MS = 1000;
@@ -36,7 +35,7 @@ export class Gate {
       segment.bornAt = segment.sentMs + offset - segment.ageMs;
       segment.repeated = !this.#isNew(segment);
       if (!segment.repeated) this.#note(now, segment);
-      segment.slackMs = slackFor(this.delayMs);
+      segment.delayMs = this.delayMs;
       next.enqueue(segment);
     };
     return segments.pipeThrough(new TransformStream({ transform }));

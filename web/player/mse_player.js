@@ -8,6 +8,7 @@ import { isOverdue, OLDEST_MS } from "./gate.js";
 import { releasePicturesAtResize } from "./held_pictures.js";
 import { loadMpegts, playsAudio, playsVideo } from "./media_source.js";
 import { Remuxer } from "./remuxer.js";
+import { slackFor } from "./slack.js";
 import { VideoPlayer } from "./video_player.js";
 
 const TARGET_BUFFER_S = 0.25;
@@ -16,6 +17,7 @@ const JUMP_ABOVE_S = 0.6; // or jump, if that would take long.
 const HURRY_RATE = 1.15;
 const DAWDLE_BELOW_S = 0.15;
 const DAWDLE_RATE = 0.88; // The viewer slows down by up to a tenth.
+const SLACK_SHARE = 0.5; // All marks rise by this share of the slack. The least buffer covers the rest.
 const STUCK_MS = 1500;
 const HELD_BACK_S = 0.1; // mpegts.js keeps the newest frames until the next ones come.
 const FRAME_S = 0.02;
@@ -40,6 +42,7 @@ class Run {
   soughtS = 0; // Where the last seek went.
   bornAt = Infinity; // Of the newest segment.
   delayMs = 0; // Its age when it came.
+  liveDelayMs = 0; // As gate.js has marked it.
 
   constructor(expectsAudio, audience) {
     this.frames = new FrameReader(playsAudio, audience);
@@ -56,7 +59,7 @@ class Run {
 
   // Returns what mpegts.js gets for the segment.
   remux(segment) {
-    [this.bornAt, this.delayMs] = [segment.bornAt, uptime() - segment.bornAt];
+    [this.bornAt, this.delayMs, this.liveDelayMs] = [segment.bornAt, uptime() - segment.bornAt, segment.delayMs];
     const all = this.frames.read(segment);
     const { video, audio } = this.frames.program ?? {};
     this.over ||= this.frames.broken;
@@ -214,11 +217,15 @@ export class MsePlayer extends VideoPlayer {
   #chase() {
     const video = this.element;
     if (video.seeking) return;
-    const spareS = (this.#leastBufferS() - this.reserveS) / this.#scale;
+    const spareS = (this.#leastBufferS() - Math.max(this.reserveS, this.#slackS)) / this.#scale;
     if (spareS > JUMP_ABOVE_S) this.#jump((spareS - TARGET_BUFFER_S) * this.#scale);
     else if (spareS > HURRY_ABOVE_S) video.playbackRate = HURRY_RATE;
     else if (spareS < DAWDLE_BELOW_S) video.playbackRate = DAWDLE_RATE;
     else if (spareS < TARGET_BUFFER_S === video.playbackRate > 1) video.playbackRate = 1;
+  }
+
+  get #slackS() {
+    return (SLACK_SHARE * slackFor(this.#run.liveDelayMs, 1000 * Math.max(...this.#levels.map(({ s }) => s)))) / 1000;
   }
 
   #leastBufferS() {

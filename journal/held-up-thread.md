@@ -1,0 +1,47 @@
+# Audio while the page's thread is held up
+
+**Problem.** On a busy machine, 5 of 76 runs of `page_ladder_mesh` and `page_ladder_stream` had a hole in the audio, although the data had come in time.
+A site's own scripts hold a real page's thread up in the same way.
+
+Pass or fail told too little, so each run now logged its *audio in hand*: what the loudspeaker still had when the next piece was scheduled.
+The least in a passing run was 14 to 75 ms. The player was built to add only 100 ms to the viewer's delay, and three things used up even its cushion for batched audio:
+
+- A viewer slows down by 8% for its first 10 to 25 s. The player could slow down by only 10%, so a spent cushion came back at 2%.
+- Audio was scheduled only 200 ms ahead.
+- Audio that was 40 ms early waited, which is a hole.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| Hand segments to the player early, with the time at which they are due | Not built. It costs no delay, but in the mesh the viewer holds the segments, and would have to decide its skips and switches as much earlier |
+| Hand over only the audio early | Not built. It needs a second demuxer, and a way to take audio back at a skip |
+| Decode in a worker, into an AudioWorklet | Not built. The HTTP stream and the splicer are on the page's thread too, and would have to move |
+| Widen the margin after each hole | The player already did. It cannot prevent the first hole |
+| **Slack: stay up to 250 ms further behind** | Chosen. It is a third of the delay beyond 250 ms, so a viewer on a LAN keeps its 0.3 s from source to screen. It is built up after the first picture, which is no later |
+
+The cost is delay: 250 ms for a viewer that is over a second behind, and 125 ms through Media Source, whose own buffer covers the rest.
+A pause now has to drop the scheduled audio, which would otherwise play on for 0.4 s.
+
+## Figures
+
+Real Chromium, two tests on four cores, on a machine at a load of 100 to 160. Each figure is the least audio in hand in one run, in ms.
+
+| | Mesh and HTTP stream | `page_menus`, which judges from 2 s after the start | The same through Media Source: least buffer |
+| --- | --- | --- | --- |
+| Before | 14, 18, 46 | 59, 75 | 126 |
+| Slack by the viewer's delay, a glide of 15%, 400 ms scheduled, and early audio stretched | 210 to 314 (9 runs) | 87 to 293 (10 pages) | 117 to 213 (5) |
+| The delay includes the muxer's batches; Media Source takes half the slack | not changed | 245 to 319 (6) | 162 to 260 (3) |
+
+The four rules of the second row were not measured apart. On virtual time (`player_timing_test.mjs`), five hold-ups of 100 to 200 ms left four or five holes
+in each of four stories before, and none after. In Chromium, a busy loop of 100 or 120 ms every three seconds left no hole in 13 runs.
+
+The picture still stands for as long as the thread is held up, and a hold-up of over about 250 ms still leaves a hole.
+
+## Two failures that were not the page's
+
+`watch_page` once saw a viewer skip, and we first blamed its scarce upload: three browsers that each believe in 2,000 kbit/s. But 200 simulated runs of that story had no skip.
+In the failed run the archive had a birth every 33 ms, while the origin had published nothing for over 1.5 s. Ten builds were writing to the same disk, so a sync had probably stalled.
+A `page_ladder_stream` that ran in the same seconds climbed back too late. It had no log, and did not fail again.
+
+In 1 of 17 runs, `watch_page` waited in vain for a call to cross two trackers. The origin had introduced the two browsers first. The story now keeps the second browser from the origin until the call has crossed.
