@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { launchChromium } from "./browser.mjs";
 import { startEdge } from "./edges.mjs";
 import { Show, until } from "./harness.mjs";
@@ -49,8 +50,26 @@ async function checkHls(show, site, sources) {
   });
 }
 
+// If Chromium has fetched every listed chunk before its decoder starts, it reloads the playlist at once, and gives up
+// unless that has grown (journal/chromium-hls-start.md). Loopback is fast enough for that, so a reload waits for news.
+async function holdReloads(page) {
+  const given = new Map();
+  await page.route(/\/\d+\/live\.m3u8/, async (route) => {
+    const url = route.request().url();
+    try {
+      let response = await route.fetch();
+      for (; (await response.text()) === given.get(url); response = await route.fetch()) await sleep(100);
+      given.set(url, await response.text());
+      await route.fulfill({ response });
+    } catch {
+      // The browser has closed, or the server has failed, which stops the picture.
+    }
+  });
+}
+
 async function checkChromium(show, site) {
   const page = await (await launchChromium(show)).newPage();
+  await holdReloads(page);
   await page.goto(`http://${site}/none`);
   await page.setContent(`<video muted autoplay src="/live.m3u8"></video>`);
   await until("Chromium plays picture and sound", () =>
