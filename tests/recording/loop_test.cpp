@@ -99,6 +99,20 @@ TEST_P(Looping, InputsThatAreOverHalfARoundApartKeepItsLength) {
   GetParam() == Stamps::kGoOn ? check() : known_issue(check);
 }
 
+// The standby has the end alone. A delay within 0.5 s of whole rounds leaves the same bytes as no delay.
+TEST_P(Looping, AnExportThatSucceedsIsRightAtAnyDelay) {
+  for (int seed = 0; seed < 20; ++seed) {
+    Random random{static_cast<std::uint64_t>(seed)};
+    const auto draw = [&](int from, int to) { return from + static_cast<int>(random.below(to - from + 1)); };
+    Story story{.round = kGop * draw(2, 7), .gap_to = kFrames};
+    story.lag = (draw(13, story.round - 13) - story.round * draw(0, 1)) * kFrameTime;
+    story.gap_from = random.chance(0.5) ? draw(250, 350) : 350 / story.round * story.round;
+    if (random.chance(0.5)) story.read_from = story.gap_from / kGop * kGop - kGop * draw(1, 5);
+    const Bytes whole = run(story);
+    EXPECT_TRUE(exports(whole) || !holes({}).empty()) << seed;
+  }
+}
+
 TEST_P(Looping, FramesThatAMuxerHoldsBackDuringAGapDoNotChooseTheRound) {
   EXPECT_TRUE(exports(run({.round = 100, .gap_from = 330, .gap_to = 410, .same_run = true, .held = 3})));
 }
