@@ -282,6 +282,18 @@ TEST_F(WholeInput, WhereRoomIsShortOnlyWhatNoExportUsesGoesAndIsNotSentBack) {
   EXPECT_THAT(holes({}), IsEmpty());
 }
 
+TEST_F(WholeInput, AnExportNamesABlindStartUntilThePartnersHaveMet) {
+  stand_by();
+  end_at(2000);
+  const SegmentId began = kShowBegins.time_since_epoch() / 1ms;
+  const auto names_it = Contains(HasSubstr("etcd had no record"));
+  ASSERT_TRUE(write_note(folder, NoteKind::kBlind, began));
+  EXPECT_THAT(Recording::open(folder)->remarks(), names_it);
+  EXPECT_THAT(holes({}), IsEmpty());
+  ASSERT_TRUE(write_note(folder, NoteKind::kMet, began));
+  EXPECT_THAT(Recording::open(folder)->remarks(), ::testing::Not(names_it));
+}
+
 TEST_F(WholeInput, ALostFileFailsTheExportOnlyWhereTheSegmentsHaveAGap) {
   stand_by();
   const auto lose_cut = [&](SegmentId count) {

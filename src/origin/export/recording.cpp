@@ -154,6 +154,7 @@ Result<Recording> Recording::open(const Path& folder, const Excerpt& excerpt) {
   excerpt.event.empty() ? recording.name_overrun(catalog)
                         : recording.name_input_beside(excerpt, list, *range, catalog);
   recording.name_absent_standby();
+  recording.name_blind_start(catalog);
   recording.judge_end(excerpt, list, *range, catalog, *evidence);
   if (!read) recording.note_damage_in(*range, list, catalog, scope.numbers);
   return recording.judge(excerpt, list, *range, asked).map([&] { return std::move(recording); });
@@ -219,6 +220,18 @@ void Recording::name_absent_standby() {
   remarks_.push_back(fmt::format(
       "no standby's input is known to be whole from {} on; one that was cut off may have read more",
       to_local_time(*reach)));
+}
+
+// A partner that ran before etcd was wiped looks like one that never came, so this fails no ended event.
+void Recording::name_blind_start(const Catalog& catalog) {
+  const std::vector<Note> notes = catalog.notes().unsettled(NoteKind::kBlind);
+  if (notes.empty() || clips_.empty()) return;
+  const EventTime since{notes.front().number * 1ms};
+  if (clips_.back().born < since) return;
+  remarks_.push_back(fmt::format(
+      "etcd had no record of this event at {}, and a partner has not answered since; if that server ran "
+      "before, start it and export again",
+      to_local_time(since)));
 }
 
 void Recording::name_overrun(const Catalog& catalog) {
