@@ -94,16 +94,17 @@ CLI::App& add_host(CLI::App& app, Arguments& arguments, HostOptions& options) {
   host.get_option("--out")->description("A new folder for this machine's record");
   host.add_option("--me", options.me, "This machine's IPv4 address")->required();
   host.add_option("--origin", options.machines.origin, "The origin's machine")->required();
-  host.add_option("--trackers", options.machines.trackers,
-                  "IP,IP...: the first keeps the time, and must stay up")
-      ->required()
-      ->delimiter(',');
+  host.add_option("--trackers", options.machines.trackers, "IP,IP...: one for each tracker")->delimiter(',');
+  host.add_option("--edges", options.machines.edges, "IP,IP...: one for each edge")->delimiter(',');
+  host.add_option("--standby", options.machines.standby, "The standby's machine");
+  host.add_option("--clock", options.machines.clock,
+                  "Keeps the time, runs etcd, and must stay up; by default the first tracker's machine");
   host.add_option("--region", options.machines.regions, "IP,IP...: once for each region's viewers")
       ->required()
       ->delimiter(',');
   host.add_option("--channel", options.channel, "As `mixcast keygen` printed it")->required();
-  host.add_option("--key", options.key, "For the origin, and with tickets for all");
-  host.add_option("--data", options.data, "For the origin");
+  host.add_option("--key", options.key, "For the origin, and with tickets or edges for all");
+  host.add_option("--data", options.data, "For the origin, its standby and etcd");
   host.add_option("--shape", options.shape, "Limits the hosts' uplinks on this network device");
   return host;
 }

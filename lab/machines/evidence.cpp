@@ -12,45 +12,55 @@ class HostsReader {
   void add(Duration at, HostId host, const Event& event) {
     last_line_ = std::max(last_line_, at);
     const std::string name = event.value("event", "");
-    if (name == "started") start(at, host);
+    if (name == "started" && host >= 0 && host < std::ssize(evidence_.hosts)) start(at, host);
     if (!bytes_sent_.contains(host)) return;
     if (name == "stats") count_traffic(at, host, event);
+    if (name == "sent") {
+      evidence_.traffic.sent(at, evidence_.hosts[host].role, false, event.value("udp", 0));
+      evidence_.traffic.sent(at, evidence_.hosts[host].role, true, event.value("tcp", 0));
+    }
     if (name == "trouble")
       evidence_.warnings.push_back(
           fmt::format("host {} {} at {:.2f} s", host, event.value("what", ""), to_seconds(at)));
-    if (host == kOriginHost) evidence_.origin_runs.back().log.add_event(at, event);
-    if (host < evidence_.first_viewer) return;
+    if (is_origin(host)) evidence_.origin_runs.back().log.add_event(at, event);
+    if (is_origin(host) && name == "published") evidence_.origin_runs.back().last_published = at;
+    if (!is_viewer(host)) return;
 
     Evidence::Viewer& viewer = evidence_.viewers.at(host);
+    if (name == "changed") evidence_.pauses.add_fault(host, at, event["change"] != Change::kRecovered);
     if (name == "changed") return viewer.hindrances.add_change(at, event["change"]);
     viewer.hindrances.advance(at);
     viewer.log.add_event(at, event);
+    evidence_.pauses.add_event(host, at, event);
   }
 
   // All that ran on the machine ended with its recorder.
   void end() {
     for (const auto& [host, sent] : bytes_sent_) {
-      if (host == kOriginHost) evidence_.origin_runs.back().life.to = last_line_;
-      if (host >= evidence_.first_viewer)
-        evidence_.viewers.at(host).hindrances.add_change(last_line_, Change::kStopped);
+      if (is_origin(host)) evidence_.origin_runs.back().life.to = last_line_;
+      if (is_viewer(host)) evidence_.viewers.at(host).hindrances.add_change(last_line_, Change::kStopped);
     }
   }
 
  private:
+  [[nodiscard]] bool is_viewer(HostId host) const { return evidence_.hosts[host].role == Role::kViewer; }
+  [[nodiscard]] bool is_origin(HostId host) const {
+    return host == kOriginHost || evidence_.hosts[host].role == Role::kStandby;
+  }
+
   void start(Duration at, HostId host) {
     bytes_sent_[host] = 0;
-    if (host == kOriginHost)
+    if (is_origin(host))
       evidence_.origin_runs.push_back({{at, at}, machine_.finished, OriginLog({at, Duration::max()})});
-    if (host >= evidence_.first_viewer) evidence_.viewers.try_emplace(host, at, machine_.cuts);
+    if (is_viewer(host)) evidence_.viewers.try_emplace(host, at, machine_.cuts);
   }
 
   void count_traffic(Duration at, HostId host, const Event& stats) {
+    if (is_viewer(host)) evidence_.links_max = std::max(evidence_.links_max, stats.value("neighbors", 0));
+    if (evidence_.is_forwarded) return;
     const auto sent = stats.value("bytes_sent", std::int64_t{0});
     const auto more = std::max<std::int64_t>(sent - std::exchange(bytes_sent_[host], sent), 0);
-    Traffic& traffic = evidence_.traffic;
-    if (host < evidence_.first_viewer) return traffic.server_sent(at, more);
-    traffic.viewer_sent(at, more);
-    evidence_.links_max = std::max(evidence_.links_max, stats.value("neighbors", 0));
+    evidence_.traffic.sent(at, evidence_.hosts[host].role, false, static_cast<int>(more));
   }
 
   Evidence& evidence_;

@@ -5,6 +5,7 @@
 #include "lab/machines/hindrances.h"
 #include "lab/machines/machine_log.h"
 #include "lab/run/origin_log.h"
+#include "lab/run/pauses.h"
 
 namespace mixcast::lab {
 
@@ -20,6 +21,7 @@ struct Evidence {
     Span life;
     bool finished = false;
     OriginLog log;
+    Duration last_published = Duration::min();
   };
 
   // Records must be added in the order in which they began.
@@ -27,10 +29,12 @@ struct Evidence {
 
   std::map<HostId, Viewer> viewers;
   std::vector<OriginRun> origin_runs;
-  Traffic traffic;  // These two by the hosts' own word.
+  Traffic traffic;  // By the forwarders, or else by the hosts' own word.
   int links_max = 0;
   std::vector<std::string> warnings;
-  HostId first_viewer = 0;
+  Pauses pauses;
+  std::vector<Host> hosts;
+  bool is_forwarded = false;
 };
 
 }  // namespace mixcast::lab

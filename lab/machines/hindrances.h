@@ -7,8 +7,8 @@
 
 namespace mixcast::lab {
 
-// A viewer may be paused while its machine is cut off, but the checkers know of one fault at a time. This
-// tells its log of both, so that it has recovered only when both have ended.
+// A viewer may be paused or cut off while its machine is cut off, but the checkers know of one fault at a
+// time. This tells its log of both, so that it has recovered only when both have ended.
 class Hindrances {
  public:
   // Keeps a reference to `log`.
@@ -22,13 +22,13 @@ class Hindrances {
   void advance(Duration now) {
     while (passed_ < edges_.size() && edges_[passed_] <= now) {
       const Duration at = edges_[passed_++];
-      if (!paused_) log_.add_change(at, is_cut_off() ? Change::kCutOff : Change::kRecovered);
+      if (!has_own_fault_) log_.add_change(at, is_cut_off() ? Change::kCutOff : Change::kRecovered);
     }
   }
 
   void add_change(Duration at, Change change) {
     advance(at);
-    paused_ = change == Change::kPaused;
+    has_own_fault_ = change == Change::kPaused || change == Change::kCutOff;
     log_.add_change(at, change);
     if (change == Change::kRecovered && is_cut_off()) log_.add_change(at, Change::kCutOff);
   }
@@ -39,7 +39,7 @@ class Hindrances {
   ViewerLog& log_;
   std::vector<Duration> edges_;  // Beginnings and ends of cuts, in turn.
   std::size_t passed_ = 0;
-  bool paused_ = false;
+  bool has_own_fault_ = false;
 };
 
 }  // namespace mixcast::lab

@@ -1,10 +1,12 @@
 #include <csignal>
 
+#include "lab/machines/links.h"
 #include "lab/machines/machines.h"
 #include "lab/machines/recorder.h"
 #include "lab/machines/shared_clock.h"
 #include "lab/machines/uplinks.h"
 #include "lab/run/disks.h"
+#include "lab/run/pair_judge.h"
 
 namespace mixcast::lab {
 namespace {
@@ -13,35 +15,53 @@ namespace {
 constexpr Duration kCountdown = kWarmUp + 5s;
 
 // No machine sees the others' traffic, and only the world outside can cut a machine off or down.
-Result<> check_supported(const EventSpec& event) {
-  const bool on_process = event.action == Action::kJoin || event.action == Action::kLeave ||
-                          event.action == Action::kCrash || event.action == Action::kPause;
-  if (on_process && event.pick.kind != Pick::kTopUploaders && event.pick.kind != Pick::kOriginFed) return {};
-  return fail("across machines, events may only join, leave, crash or pause, and not pick by traffic");
+Result<> check_supported(const Scenario& scenario) {
+  const bool is_forwarded = scenario.edges.count > 0;
+  if (scenario.origin.standbys > 0 && !is_forwarded) return fail("across machines, a standby needs edges");
+  for (const EventSpec& event : scenario.events) {
+    const bool on_process = event.action == Action::kJoin || event.action == Action::kLeave ||
+                            event.action == Action::kCrash || event.action == Action::kPause ||
+                            concerns_edges(event.action);
+    const bool on_link =
+        event.action == Action::kCut || event.action == Action::kThrottle || event.action == Action::kNarrow;
+    if (!on_process && !(on_link && is_forwarded))
+      return fail("across machines, this scenario cannot have a {}",
+                  kAllActionNames[static_cast<std::size_t>(event.action)]);
+    if (event.pick.kind == Pick::kTopUploaders || event.pick.kind == Pick::kOriginFed)
+      return fail("across machines, events cannot pick by traffic");
+  }
+  return {};
+}
+
+Result<Venue> find_venue(const Scenario& scenario, const Options& options, const HostOptions& host,
+                         const std::vector<Address>& addresses) {
+  const auto address_of = [addresses](HostId id) { return addresses[id]; };
+  if (scenario.edges.count == 0) return Venue{host.key, host.channel, address_of, address_of};
+  auto venue = make_forwarded_venue(scenario, options.out, host.key, host.channel);
+  if (venue) venue->standby_has_tracker = scenario.origin.standbys > 0;
+  return venue;
 }
 
 Result<Share> find_share(const Scenario& scenario, const Options& options, const HostOptions& host) {
-  for (const EventSpec& event : scenario.events) {
-    if (auto supported = check_supported(event); !supported) return tl::unexpected{supported.error()};
-  }
-  const std::vector<Host> hosts = draw_hosts(scenario);
-  const auto addresses = lay_out(scenario, hosts, host.machines);
+  Share share{.scenario = scenario,
+              .hosts = draw_hosts(scenario),
+              .data = host.data,
+              .keeps_time = host.me == host.machines.clock};
+  const auto addresses = check_supported(scenario).and_then(
+      [&] { return lay_out(scenario, share.hosts, host.machines, host.me); });
   if (!addresses) return tl::unexpected{addresses.error()};
-  std::vector<bool> mine;
-  for (const Address& address : *addresses) mine.push_back(address.to_string().starts_with(host.me + ':'));
-  if (std::ranges::count(mine, true) == 0) return fail("no host runs on {}", host.me);
-  if (mine[kOriginHost] && (host.key.empty() || host.data.empty()))
-    return fail("the origin needs --key and --data");
-
-  const auto address_of = [all = *addresses](HostId id) { return all[id]; };
-  return Commands::make(scenario, options, {host.key, host.channel, address_of, address_of})
+  share.addresses = *addresses;
+  for (const Address& address : *addresses)
+    share.mine.push_back(address.to_string().starts_with(host.me + ':'));
+  if (std::ranges::count(share.mine, true) == 0) return fail("no host runs on {}", host.me);
+  if ((share.origin() || (share.has_pair() && share.keeps_time)) && (host.key.empty() || host.data.empty()))
+    return fail("the machines of the origin and of etcd need --key and --data");
+  if (share.origin()) share.source = make_source(scenario);
+  return find_venue(scenario, options, host, *addresses)
+      .and_then([&](const Venue& venue) { return Commands::make(scenario, options, venue); })
       .map([&](Commands commands) {
-        return Share{scenario,
-                     hosts,
-                     mine,
-                     std::move(commands),
-                     mine[kOriginHost] ? make_source(scenario) : SourceStream{},
-                     host.data};
+        share.commands = std::move(commands);
+        return std::move(share);
       });
 }
 
@@ -65,7 +85,9 @@ Event summary_of(const Share& share, const Processes& processes) {
                 {"cpu_percent", processes.viewer_usage().viewer_cpu_percent},
                 {"rss_mb", processes.viewer_usage().viewer_rss_mb},
                 {"core_wait_us", processes.viewer_core_wait().count()}};
-  if (!share.mine[kOriginHost]) return summary;
+  if (share.origin() && share.has_pair())
+    summary["pair_archive"] = read_pair_archive(share.commands, *share.origin(), share.data);
+  if (!share.origin() || share.has_pair()) return summary;
   summary["archive"] = Event::array();
   for (const auto& entry : read_archive(share.commands, share.data))
     summary["archive"].push_back({entry.segment, entry.size, entry.fingerprint});
@@ -82,8 +104,11 @@ Result<> record(const Share& share, const Options& options, const Address& keepe
     machine.add(reading.answered, kNoHost, event_of(reading));
   });
   if (!watch) return tl::unexpected{watch.error()};
-  Recorder recorder(share, *clock, hosts, options.out);
+  const auto links = share.scenario.edges.count > 0 ? ForwardedLinks::open(share, *clock) : nullptr;
+  if (!links) return tl::unexpected{links.error()};
+  Recorder recorder(share, *clock, hosts, options.out, *links ? &(*links)->forwarder() : nullptr);
   if (auto ran = recorder.run(); !ran) return ran;
+  if (*links) machine.add(clock->now(), kNoHost, (*links)->stop());
   if (!hosts.good()) return fail("cannot write {}", (options.out / kHostsFile).string());
   machine.add(clock->now(), kNoHost, summary_of(share, recorder.processes()));
   return {};
@@ -91,7 +116,11 @@ Result<> record(const Share& share, const Options& options, const Address& keepe
 
 }  // namespace
 
-Result<> record_machine(const Scenario& scenario, const Options& options, const HostOptions& host) {
+Result<> record_machine(const Scenario& scenario, const Options& options, HostOptions host) {
+  if (host.machines.clock.empty() && !host.machines.trackers.empty())
+    host.machines.clock = host.machines.trackers.front();
+  const auto keeper = Address::parse(fmt::format("{}:{}", host.machines.clock, kClockPort));
+  if (!keeper) return fail("--clock or --trackers must name the machine that keeps the time");
   if (std::filesystem::exists(options.out / kMachineFile))
     return fail("{} holds a record already", options.out.string());
   std::signal(SIGPIPE, SIG_IGN);  // The feeder learns from its write that the origin has died.
@@ -102,15 +131,12 @@ Result<> record_machine(const Scenario& scenario, const Options& options, const 
     if (auto limited = uplinks.emplace(host.shape).limit(by_port(*share)); !limited) return limited;
   }
 
-  const Address keeper =
-      Address::parse(fmt::format("{}:{}", host.machines.trackers.front(), kClockPort)).value();
-  const bool keeps_time = host.me == host.machines.trackers.front();
-  const auto keeping = keeps_time ? keep_time(keeper, RunClock(-kCountdown)) : std::jthread{};
+  const auto keeping = share->keeps_time ? keep_time(*keeper, RunClock(-kCountdown)) : std::jthread{};
   if (!keeping) return tl::unexpected{keeping.error()};
-  return record(*share, options, keeper,
+  return record(*share, options, *keeper,
                 {{"event", "began"},
                  {"machine", host.me},
-                 {"keeps_time", keeps_time},
+                 {"keeps_time", share->keeps_time},
                  {"terms", terms_of(scenario, options)}});
 }
 

@@ -3,6 +3,7 @@
 #include "lab/machines/evidence.h"
 #include "lab/machines/machines.h"
 #include "lab/report/conclude.h"
+#include "lab/run/addresses.h"
 #include "lab/scenario/facts_of.h"
 
 namespace mixcast::lab {
@@ -29,13 +30,25 @@ Result<std::vector<Source>> read_machines(const std::vector<std::filesystem::pat
   return sources;
 }
 
+std::vector<PairArchive> pair_archives(const std::vector<Source>& sources) {
+  std::vector<PairArchive> archives;
+  for (const Source& source : sources) {
+    if (source.machine.pair_archive) archives.push_back(*source.machine.pair_archive);
+  }
+  return archives;
+}
+
 // What is missing would be excused: without a keeper of time, all others seem cut off.
-Result<> check_complete(const std::vector<Source>& sources, const Evidence& evidence, int viewers) {
+Result<> check_complete(const std::vector<Source>& sources, const Evidence& evidence,
+                        const Scenario& scenario) {
+  const auto viewers = std::ssize(evidence.hosts) - first_viewer(scenario);
   if (std::ranges::none_of(sources,
                            [](const Source& s) { return s.machine.keeps_time && s.machine.finished; }))
-    return fail("the first tracker's machine keeps the time, and its record is missing or unfinished");
+    return fail("the record of the machine that keeps the time is missing or unfinished");
   if (evidence.origin_runs.empty() || !evidence.origin_runs.back().finished)
     return fail("no record has the origin's archive at the end");
+  if (scenario.origin.standbys > 0 && pair_archives(sources).size() != 2)
+    return fail("the records lack the archive of the origin or of its standby");
   if (std::ssize(evidence.viewers) != viewers)
     return fail("the records have {} of {} viewers", evidence.viewers.size(), viewers);
   return {};
@@ -59,7 +72,12 @@ std::vector<Mark> faults_of(const MachineLog& machine, Duration duration) {
 }
 
 RunFacts with_faults(RunFacts facts, const std::vector<Source>& sources, const Evidence& evidence) {
-  for (std::size_t run = 1; run < evidence.origin_runs.size(); ++run)
+  const bool has_pair = !pair_archives(sources).empty();
+  for (const auto& run : evidence.origin_runs) {
+    if (has_pair && !run.finished && run.last_published > run.life.to - 1s)
+      facts.failovers.push_back(run.life.to);
+  }
+  for (std::size_t run = 1; !has_pair && run < evidence.origin_runs.size(); ++run)
     facts.origin_outages.push_back(
         {evidence.origin_runs[run - 1].life.to, evidence.origin_runs[run].life.from});
   // An age is the difference between two machines' clocks.
@@ -93,28 +111,65 @@ void note_machines(Record& record, const std::vector<Source>& sources) {
                            {"core_wait_mean_ms", to_ms(most(sources, &MachineLog::core_wait))}};
 }
 
+void note_forwarders(Record& record, const std::vector<Source>& sources) {
+  std::int64_t sent = 0;
+  std::int64_t received = 0;
+  for (const Source& source : sources) {
+    sent += source.machine.tunnel_sent;
+    received += source.machine.tunnel_received;
+  }
+  record.tallies.front().traffic.neighbors_max = most(sources, &MachineLog::neighbors_max);
+  record.driver_figures.insert(record.driver_figures.end(),
+                               {{"forwarder_late_p99_ms", to_ms(most(sources, &MachineLog::forwarder_late))},
+                                {"tunnel_late_p99_ms", to_ms(most(sources, &MachineLog::tunnel_late))},
+                                {"tunnel_sent", sent},
+                                {"tunnel_received", received}});
+}
+
+void judge_origins(Record& record, const std::vector<Source>& sources, const Evidence& evidence,
+                   const SourceStream& stream) {
+  for (const Duration at : record.facts.failovers) {
+    const Pauses::Summary pause = evidence.pauses.after(at);
+    record.takeovers.push_back(
+        {at, "origin_crash", pause.viewers, pause.median, pause.worst, pause.skipping});
+  }
+  std::deque<OriginLog> logs;
+  for (const auto& run : evidence.origin_runs) logs.push_back(run.log);
+  if (const auto pair = pair_archives(sources); !pair.empty())
+    return judge_pair(logs, {pair[0], pair[1]}, stream, record);
+  for (const OriginLog& log : logs) log.publish_into(record.publications, stream);
+}
+
+void judge_viewers(Record& record, Evidence& evidence) {
+  const std::function<int(const Address&)> find_host =
+      [&, plan = AddressPlan{evidence.hosts}](const Address& address) {
+        return evidence.is_forwarded ? host_behind(plan, address) : host_at(address);
+      };
+  for (auto& [host, viewer] : evidence.viewers)
+    viewer.log.judge(record, facts_of(host, evidence.hosts[host]), find_host);
+}
+
 }  // namespace
 
 Result<int> judge_machines(const Scenario& scenario, const Options& options,
                            const std::vector<std::filesystem::path>& records) {
   const auto sources = read_machines(records, terms_of(scenario, options));
   if (!sources) return tl::unexpected{sources.error()};
-  Evidence evidence{.first_viewer = first_viewer(scenario)};
+  Evidence evidence{.hosts = draw_hosts(scenario), .is_forwarded = scenario.edges.count > 0};
   for (const auto& [folder, machine] : *sources) {
     if (auto added = evidence.add(folder, machine); !added) return tl::unexpected{added.error()};
   }
-  const std::vector<Host> hosts = draw_hosts(scenario);
-  return check_complete(*sources, evidence, std::ssize(hosts) - evidence.first_viewer).map([&] {
+  return check_complete(*sources, evidence, scenario).map([&] {
     Record record(with_faults(facts_of(scenario, options, Mode::kProcesses), *sources, evidence), 1);
     record.tallies.front().traffic = evidence.traffic;
     record.warnings = evidence.warnings;
     note_machines(record, *sources);
     record.driver_figures.emplace_back("links_max", evidence.links_max);
-    record.warnings.emplace_back("neighbors and uplink queues are not measured across machines");
-    const SourceStream source = make_source(scenario);
-    for (const auto& run : evidence.origin_runs) run.log.publish_into(record.publications, source);
-    for (auto& [host, viewer] : evidence.viewers)
-      viewer.log.judge(record, facts_of(host, hosts[host]), host_at);
+    if (evidence.is_forwarded) note_forwarders(record, *sources);
+    record.warnings.push_back(fmt::format("{}uplink queues are not measured across machines",
+                                          evidence.is_forwarded ? "" : "neighbors and "));
+    judge_origins(record, *sources, evidence, make_source(scenario));
+    judge_viewers(record, evidence);
     return conclude(record, options.out);
   });
 }

@@ -40,9 +40,18 @@ void read_summary(MachineLog& log, const Event& summary) {
   log.finished = true;
   log.usage = {summary.value("cpu_percent", 0.0), summary.value("rss_mb", 0.0)};
   log.core_wait = micros(summary, "core_wait_us");
+  if (summary.contains("pair_archive")) log.pair_archive = summary["pair_archive"].get<PairArchive>();
   if (!summary.contains("archive")) return;
   log.archive.emplace();
   for (const Event& entry : summary["archive"]) log.archive->push_back({entry[0], entry[1], entry[2]});
+}
+
+void read_forwarded(MachineLog& log, const Event& figures) {
+  log.neighbors_max = figures.value("neighbors_max", 0);
+  log.forwarder_late = micros(figures, "late_us");
+  log.tunnel_late = micros(figures, "tunnel_late_us");
+  log.tunnel_sent = figures.value("tunnel_sent", std::int64_t{0});
+  log.tunnel_received = figures.value("tunnel_received", std::int64_t{0});
 }
 
 }  // namespace
@@ -60,6 +69,7 @@ Result<MachineLog> read_machine_log(const std::filesystem::path& record) {
              {at, at}};
     log.life.to = std::max(log.life.to, at);
     if (name == "finished") read_summary(log, event);
+    if (name == "forwarded") read_forwarded(log, event);
     if (name != "clock") return;
     readings.push_back({micros(event, "asked_us"), micros(event, "told_us"), at});
     const Duration wall_now = 1ms * event.value("wall_ms", std::int64_t{0});

@@ -2,6 +2,7 @@
 
 #include "lab/machines/record_file.h"
 #include "lab/record/record.h"
+#include "lab/run/pair_judge.h"
 
 namespace mixcast::lab {
 
@@ -21,6 +22,14 @@ struct MachineLog {
   ProcessUsage usage;
   Duration core_wait{};
   std::optional<std::vector<ArchiveListing::Entry>> archive;
+  std::optional<PairArchive> pair_archive;
+
+  // Only with a forwarder.
+  int neighbors_max = 0;
+  Duration forwarder_late{};  // These two at the 99th percentile.
+  Duration tunnel_late{};
+  std::int64_t tunnel_sent = 0;
+  std::int64_t tunnel_received = 0;
 };
 
 Result<MachineLog> read_machine_log(const std::filesystem::path& record);

@@ -16,7 +16,7 @@ struct HostOptions {
 };
 
 // `mixcast-lab host`: runs this machine's share of the scenario, and records it in `options.out`.
-Result<> record_machine(const Scenario& scenario, const Options& options, const HostOptions& host);
+Result<> record_machine(const Scenario& scenario, const Options& options, HostOptions host);
 
 // `mixcast-lab judge`: checks the records of one run together, and returns the exit code.
 Result<int> judge_machines(const Scenario& scenario, const Options& options,

@@ -47,17 +47,22 @@ bool has_skew(const ViewerClass& kind) { return kind.clock_skew.low != 0s || kin
 
 }  // namespace
 
-Result<Venue> make_local_venue(const Scenario& scenario, const std::filesystem::path& folder) {
+Result<Venue> make_forwarded_venue(const Scenario& scenario, const std::filesystem::path& folder,
+                                   const std::filesystem::path& key, const std::string& channel) {
   const auto certificate = scenario.edges.count > 0 ? make_certificate(folder) : http::Certificate{};
   if (!certificate) return fail("{}", certificate.error());
+  return Venue{.key = key,
+               .channel = channel,
+               .bound = [](HostId host) { return Address::v4(private_ip(host), kListenPort); },
+               .seen = [](HostId host) { return Address::v4(public_ip(host), kListenPort); },
+               .certificate = *certificate};
+}
+
+Result<Venue> make_local_venue(const Scenario& scenario, const std::filesystem::path& folder) {
   const std::filesystem::path key = folder / "event.key";
   return output_of({beside_this_program("mixcast"), "keygen", "--out", key})
-      .map([&](const std::string& line) {
-        return Venue{.key = key,
-                     .channel = line.substr(0, line.find('\n')),
-                     .bound = [](HostId host) { return Address::v4(private_ip(host), kListenPort); },
-                     .seen = [](HostId host) { return Address::v4(public_ip(host), kListenPort); },
-                     .certificate = *certificate};
+      .and_then([&](const std::string& line) {
+        return make_forwarded_venue(scenario, folder, key, line.substr(0, line.find('\n')));
       });
 }
 
@@ -85,6 +90,8 @@ Result<Commands> Commands::make(const Scenario& scenario, const Options& options
   commands.scenario_ = scenario;
   if (scenario.origin.own_tracker)
     commands.trackers_.push_back(beside(commands.venue_.seen(kOriginHost)).to_string());
+  if (scenario.origin.own_tracker && commands.venue_.standby_has_tracker)
+    commands.trackers_.push_back(beside(commands.venue_.seen(first_viewer(scenario) - 1)).to_string());
   for (HostId tracker = 1; tracker <= scenario.origin.trackers; ++tracker)
     commands.trackers_.push_back(commands.venue_.seen(tracker).to_string());
   return commands;
@@ -111,10 +118,10 @@ Command Commands::tracker(HostId id) const {
   return {program_, "tracker", "--channel", venue_.channel, "--listen", venue_.bound(id).to_string()};
 }
 
-std::optional<Command> Commands::own_tracker() const {
+std::optional<Command> Commands::own_tracker(HostId id) const {
   if (!scenario_.origin.own_tracker) return std::nullopt;
-  Command command = tracker(kOriginHost);
-  command.back() = beside(venue_.bound(kOriginHost)).to_string();
+  Command command = tracker(id);
+  command.back() = beside(venue_.bound(id)).to_string();
   return command;
 }
 

@@ -19,9 +19,13 @@ struct Venue {
   std::function<Address(HostId)> bound;  // What a host listens on,
   std::function<Address(HostId)> seen;   // and how others reach it.
   http::Certificate certificate;         // Of the edges and the static hosts.
+  bool standby_has_tracker = false;      // If the origin has one of its own.
 };
 
-// Makes a key in `folder`, for hosts behind the forwarder.
+// For hosts behind the forwarder. Any certificate goes into `folder`.
+Result<Venue> make_forwarded_venue(const Scenario& scenario, const std::filesystem::path& folder,
+                                   const std::filesystem::path& key, const std::string& channel);
+// Makes a key in `folder` too.
 Result<Venue> make_local_venue(const Scenario& scenario, const std::filesystem::path& folder);
 
 // The command lines of docs/contract.md, for the `mixcast` that lies beside this program.
@@ -34,7 +38,7 @@ class Commands {
   [[nodiscard]] Command handover(HostId id) const;
   [[nodiscard]] Command tracker(HostId id) const;
   // The origin's own tracker, as a process beside it.
-  [[nodiscard]] std::optional<Command> own_tracker() const;
+  [[nodiscard]] std::optional<Command> own_tracker(HostId id = kOriginHost) const;
   [[nodiscard]] Command edge(HostId id, const Host& host) const;
   [[nodiscard]] Command static_site(HostId id) const;
   [[nodiscard]] Command viewer(HostId id, const Host& host) const;

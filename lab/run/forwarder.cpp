@@ -15,13 +15,15 @@ constexpr int kLeastCodedRecord = 700;
 }  // namespace
 
 Forwarder::Forwarder(const Scenario& scenario, const std::vector<Host>& hosts, std::vector<Fd> devices,
-                     RunClock clock)
+                     RunClock clock, Tunnel* tunnel)
     : hosts_(hosts),
       clock_(clock),
+      tunnel_(tunnel),
       network_(scenario, hosts),
       first_viewer_(first_viewer(scenario)),
       least_coded_bytes_(least_coded_bytes(scenario.stream.bitrate) + 28),
-      neighbors_(hosts.size()) {
+      neighbors_(hosts.size()),
+      bytes_sent_(hosts.size()) {
   for (Fd& device : devices) workers_.emplace_back(std::make_unique<Worker>())->device = std::move(device);
   for (const auto& worker : workers_) {
     worker->thread = std::jthread([this, &own = *worker](const std::stop_token& stop) { work(stop, own); });
@@ -42,8 +44,14 @@ Forwarder::Outcome Forwarder::stop() {
     sum.traffic.merge(worker->outcome.traffic);
     sum.unread.merge(worker->outcome.unread);
     sum.late.merge(worker->outcome.late);
+    sum.tunnel_late.merge(worker->outcome.tunnel_late);
   }
   return sum;
+}
+
+Forwarder::BytesSent Forwarder::take_bytes_sent(HostId host) {
+  const std::lock_guard lock(worker_of(host).lines_mutex);
+  return std::exchange(bytes_sent_[host], {});
 }
 
 std::int64_t Forwarder::recently_sent(Duration now, HostId host) const {
@@ -62,6 +70,7 @@ void Forwarder::work(const std::stop_token& stop, Worker& worker) {
   while (!stop.stop_requested()) {
     const Duration began = clock_.now();
     read_packets(worker);
+    if (tunnel_ != nullptr && &worker == workers_.front().get()) read_tunnel(worker);
     land_flights(worker);
     deliver(worker);
     clock_.sleep_until(began + kPollPeriod);
@@ -92,6 +101,7 @@ void Forwarder::send(Worker& worker, Duration now, IpPacket& packet) {
   std::unique_lock lines(worker.lines_mutex);
   if (worker.dead.contains(from)) return;
   const Sent sent = network_.send(now, from, {to.host, opening}, packet.size());
+  (packet.is_tcp() ? bytes_sent_[from].tcp : bytes_sent_[from].udp) += packet.size();
   lines.unlock();
 
   worker.outcome.traffic.sent(now, hosts_[from].role, packet.is_tcp(), packet.size());
@@ -103,18 +113,47 @@ void Forwarder::send(Worker& worker, Duration now, IpPacket& packet) {
   if (from < first_viewer_) {
     seen.port = ntohs(packet.udp.source);
   } else if (packet.is_tcp()) {
-    seen.port = tcp_nat_.send(seen.host, {{from, ntohs(packet.udp.source)}, seen.port});
+    seen.port = tcp_nat_.send(seen.host, {{from, ntohs(packet.udp.source)}, seen.port},
+                              network_.addresses().ports_of(from));
   }
   packet.readdress(public_ip(seen.host), seen.port, private_ip(to.host), to.port);
-  Worker& receiver = worker_of(to.host);
+  hand_over({*sent.flight, packet});
+}
+
+// Only a viewer's own machine knows its TCP connections.
+void Forwarder::read_tunnel(Worker& worker) {
+  for (int i = 0; i < kReadsPerPoll; ++i) {
+    auto parcel = tunnel_->receive();
+    if (!parcel) return;
+    auto& [flight, packet] = *parcel;
+    const auto [to, opening] =
+        packet.is_tcp()
+            ? find_receiver(network_.addresses().outside({flight.to.host, ntohs(packet.udp.dest)}), true)
+            : TcpNat::Flow{{flight.to.host, ntohs(packet.udp.dest)}, flight.to.port};
+    if (to.host != flight.to.host || tunnel_->leads_to(to.host)) continue;
+    flight.to.port = opening;
+    packet.ip.saddr = htonl(public_ip(network_.addresses().outside(flight.from).host));
+    packet.ip.daddr = htonl(private_ip(to.host));
+    packet.readdress(ntohl(packet.ip.saddr), ntohs(packet.udp.source), private_ip(to.host), to.port);
+    const Duration now = clock_.now();
+    worker.outcome.tunnel_late.add(now - flight.arrives);
+    flight.arrives = std::max(flight.arrives, now);
+    hand_over(*parcel);
+  }
+}
+
+void Forwarder::hand_over(const Parcel& parcel) {
+  if (tunnel_ != nullptr && tunnel_->leads_to(parcel.flight.to.host)) return tunnel_->send(parcel);
+  Worker& receiver = worker_of(parcel.flight.to.host);
   const std::lock_guard inbox(receiver.inbox_mutex);
-  receiver.inbox.push_back({*sent.flight, packet});
+  receiver.inbox.push_back(parcel);
 }
 
 TcpNat::Flow Forwarder::find_receiver(const Endpoint& outside, bool is_tcp) {
   if (outside.host < first_viewer_) return {outside, kListenPort};
-  if (is_tcp) return tcp_nat_.find(outside).value_or(TcpNat::Flow{{-1}});
   const Endpoint inside = network_.addresses().inside(outside);
+  if (is_tcp && tunnel_ != nullptr && tunnel_->leads_to(inside.host)) return {inside, inside.port};
+  if (is_tcp) return tcp_nat_.find(outside).value_or(TcpNat::Flow{{-1}});
   return {{inside.host, kListenPort}, inside.port};
 }
 

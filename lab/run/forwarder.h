@@ -9,8 +9,8 @@
 #include "lab/record/traffic.h"
 #include "lab/run/clock.h"
 #include "lab/run/due_queue.h"
-#include "lab/run/ip_packet.h"
 #include "lab/run/tcp_nat.h"
+#include "lab/run/tunnel.h"
 #include "platform/os/system.h"
 
 namespace mixcast::lab {
@@ -24,23 +24,29 @@ class Forwarder final : public RecentTraffic {
     // The forwarder's own error: the most that a packet can have lain unread, and how late it was delivered.
     Histogram unread{100us, 1s};
     Histogram late{100us, 1s};
+    Histogram tunnel_late{1ms, 1s};  // By how much a packet from another machine missed its flight's end.
   };
 
-  Forwarder(const Scenario& scenario, const std::vector<Host>& hosts, std::vector<Fd> devices,
-            RunClock clock);
+  struct BytesSent {
+    std::int64_t udp = 0;
+    std::int64_t tcp = 0;
+  };
+
+  // Without a `tunnel`, all hosts run on this machine.
+  Forwarder(const Scenario& scenario, const std::vector<Host>& hosts, std::vector<Fd> devices, RunClock clock,
+            Tunnel* tunnel = nullptr);
   ~Forwarder() override { halt(); }
 
   void apply(const Step& step);
   [[nodiscard]] Outcome stop();
+  // Since the last call for that host.
+  [[nodiscard]] BytesSent take_bytes_sent(HostId host);
 
   [[nodiscard]] std::int64_t recently_sent(Duration now, HostId host) const override;
   [[nodiscard]] std::int64_t recently_from_origin(Duration now, HostId host) const override;
 
  private:
-  struct Parcel {
-    Flight flight;
-    IpPacket packet;
-  };
+  using Parcel = FlyingPacket;
 
   struct Worker {
     Fd device;
@@ -59,6 +65,8 @@ class Forwarder final : public RecentTraffic {
   void work(const std::stop_token& stop, Worker& worker);
   void read_packets(Worker& worker);
   void send(Worker& worker, Duration now, IpPacket& packet);
+  void read_tunnel(Worker& worker);
+  void hand_over(const Parcel& parcel);
   void land_flights(Worker& worker);
   void deliver(Worker& worker);
   void count_coded(Worker& worker, Duration now, HostId host, HostId other, const IpPacket& packet);
@@ -68,11 +76,13 @@ class Forwarder final : public RecentTraffic {
 
   const std::vector<Host>& hosts_;
   RunClock clock_;
+  Tunnel* tunnel_;
   Network network_;
   TcpNat tcp_nat_;
   HostId first_viewer_;
   int least_coded_bytes_;
   std::vector<NeighborCounter> neighbors_;
+  std::vector<BytesSent> bytes_sent_;  // Under the lock of each host's line.
   std::vector<std::unique_ptr<Worker>> workers_;
 };
 

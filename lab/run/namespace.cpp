@@ -42,11 +42,12 @@ Fd open_device(int index) {
 }
 
 // The rule for local addresses moves last, or a packet to 10.1.x.y would bypass the forwarder.
-std::string routing_script(int devices) {
+std::string routing_script(int devices, int mtu) {
   std::string script = "link set lo up\nroute add local 10.1.0.0/16 dev lo\n";
   for (int device = 0; device < devices; ++device) {
-    script += fmt::format("link set tun{0} txqueuelen 16384 up\nroute add default dev tun{0} table {1}\n",
-                          device, 100 + device);
+    script +=
+        fmt::format("link set tun{0} mtu {2} txqueuelen 16384 up\nroute add default dev tun{0} table {1}\n",
+                    device, 100 + device, mtu);
   }
   for (int block = 0; block < kBlocks; ++block) {
     script += fmt::format("rule add pref 10 from 10.1.{}.0/{} table {}\n", block_ip(block) >> 8 & 0xff,
@@ -60,7 +61,7 @@ std::string routing_script(int devices) {
 
 bool unshare_network() { return unshare(CLONE_NEWNET) == 0 || become_root_in_namespace(); }
 
-Result<std::vector<Fd>> enter_namespace(int devices) {
+Result<std::vector<Fd>> enter_namespace(int devices, int mtu) {
   if (!unshare_network()) return refusal("unshare");
   // Together these spare each delivered packet a second route lookup, for its source.
   for (const char* scope : {"all", "default"}) {
@@ -72,9 +73,14 @@ Result<std::vector<Fd>> enter_namespace(int devices) {
     if (!opened.emplace_back(open_device(device))) return refusal("/dev/net/tun");
   }
   const auto routed =
-      output_of({"sh", "-c", fmt::format("ip -batch - <<END\n{}END", routing_script(devices))});
+      output_of({"sh", "-c", fmt::format("ip -batch - <<END\n{}END", routing_script(devices, mtu))});
   if (!routed) return fail("cannot set up routes: that needs `ip`, from the package iproute2");
   return opened;
+}
+
+Result<> route_unbound_as(HostId host) {
+  return output_of({"ip", "route", "replace", "default", "dev", "tun0", "src", dotted(private_ip(host))})
+      .map([](const std::string&) {});
 }
 
 std::int64_t device_drops() {

@@ -1,64 +1,19 @@
 #include "lab/run/pair.h"
 
-#include <sstream>
-
-#include "base/term.h"
 #include "lab/network/nat.h"
-#include "lab/record/fingerprint.h"
 #include "lab/run/addresses.h"
+#include "lab/run/pair_judge.h"
 
 namespace mixcast::lab {
 namespace {
 
-// What a replaced origin published this long into its successor's time is not owed to viewers.
-constexpr Duration kInFlight = 500ms;
-
 Address address_of(HostId id) { return Address::v4(private_ip(id), kListenPort); }
 
-std::string ip_of(HostId id) {
-  const std::string address = address_of(id).to_string();
-  return address.substr(0, address.find(':'));
-}
+std::string ip_of(HostId id) { return dotted(private_ip(id)); }
 
 Result<> route(const std::string& script) {
   return output_of({"sh", "-c", fmt::format("ip -batch - <<END\n{}END", script)}).map([](const std::string&) {
   });
-}
-
-std::vector<Publication> merge(const std::deque<OriginLog>& logs, const SourceStream& source,
-                               Duration duration) {
-  std::vector<Publication> all;
-  for (const OriginLog& log : logs) {
-    Publications own{duration};
-    log.publish_into(own, source);
-    std::ranges::copy(own.all(), std::back_inserter(all));
-  }
-  std::ranges::stable_sort(all, {}, &Publication::segment);
-  return all;
-}
-
-std::map<SegmentId, Publication> take_superseded(std::vector<Publication>& all) {
-  std::map<SegmentId, Publication> superseded;
-  Duration superseded_from = Duration::max();
-  for (std::size_t i = all.size(); i-- > 1;) {
-    if (is_new_term(all[i - 1].segment, all[i].segment)) superseded_from = all[i].born + kInFlight;
-    if (all[i - 1].born <= superseded_from) continue;
-    superseded.emplace(all[i - 1].segment, all[i - 1]);
-    all.erase(all.begin() + std::ptrdiff_t(i) - 1);
-  }
-  return superseded;
-}
-
-Listing parse_listing(const std::string& text) {
-  Listing listing;
-  std::istringstream lines{text};
-  for (std::string line; std::getline(lines, line);) {
-    const auto entry = Event::parse(line, nullptr, false);
-    if (entry.is_object())
-      listing[entry.value("segment", SegmentId{-1})] = {entry.value("bytes", std::size_t{0}),
-                                                        entry.value("sha256", "")};
-  }
-  return listing;
 }
 
 }  // namespace
@@ -132,38 +87,15 @@ Result<> Pair::set_cut(HostId id, bool cut) const {
 }
 
 void Pair::judge(const std::deque<OriginLog>& logs, const SourceStream& source, Record& record) const {
-  std::vector<Publication> published = merge(logs, source, record.facts.duration);
-  record.superseded = take_superseded(published);
-  for (const Publication& segment : published) record.publications.add(segment);
-  judge_archives(logs, source, record);
+  judge_pair(logs,
+             {read_pair_archive(commands_, kOriginHost, data(kOriginHost)),
+              read_pair_archive(commands_, standby_, data(standby_))},
+             source, record);
   for (const auto& [at, action] : changes_) {
     const Pauses::Summary pause = pauses_.after(at);
     record.takeovers.push_back({at, std::string{kAllActionNames[static_cast<std::size_t>(action)]},
                                 pause.viewers, pause.median, pause.worst, pause.skipping});
   }
-}
-
-// Each holds all that either published, and exports the source.
-void Pair::judge_archives(const std::deque<OriginLog>& logs, const SourceStream& source,
-                          Record& record) const {
-  const auto archive = [&](const char* verb, HostId id) {
-    return output_of(commands_.archive(verb, data(id))).value_or("");
-  };
-  std::vector<Listing> listings;
-  for (const HostId id : {kOriginHost, standby_}) {
-    const Listing& listing = listings.emplace_back(parse_listing(archive("list", id)));
-    for (const OriginLog& log : logs) {
-      if (const auto lost = log.first_missing_from(listing))
-        record.archive_faults.push_back(fmt::format("the archive of host {} lacks segment {}", id, *lost));
-    }
-  }
-  record.unannounced = find_unannounced(record.publications.all(), listings[0], listings[1], source);
-  const std::string exported = archive("export", kOriginHost);
-  if (exported != archive("export", standby_))
-    record.archive_faults.emplace_back("the two archives export different streams");
-  if (exported.empty() || !std::ranges::equal(as_bytes(exported), ByteView{source.bytes}.last(std::min(
-                                                                      exported.size(), source.bytes.size()))))
-    record.archive_faults.emplace_back("the export is not the source, with every byte once");
 }
 
 }  // namespace mixcast::lab

@@ -114,10 +114,8 @@ void Stage::close(Timeline& timeline) {
     for (const OriginLog& log : origin_logs_) log.publish_into(record_.publications, source_);
     record_.archives = disks_.list(commands_);
   }
-  const auto host_behind = [addresses = AddressPlan{hosts_}](const Address& address) {
-    return addresses.inside({static_cast<HostId>(host_of_public(address.v4_ip())), address.port}).host;
-  };
-  for (auto& [host, log] : viewer_logs_) log.judge(record_, facts_of(host, hosts_[host]), host_behind);
+  const auto find_host = std::bind_front(host_behind, AddressPlan{hosts_});
+  for (auto& [host, log] : viewer_logs_) log.judge(record_, facts_of(host, hosts_[host]), find_host);
   record_.usage = processes_.viewer_usage();
 }
 

@@ -16,11 +16,11 @@ class TcpNat {
     std::uint16_t opening = 0;
   };
 
-  // Returns the connection's port at the public `address`.
-  std::uint16_t send(HostId address, const Flow& flow) {
+  // Returns the connection's port at the public `address`, which is one of its viewer's `ports`.
+  std::uint16_t send(HostId address, const Flow& flow, const Ports& ports) {
     const std::scoped_lock lock{mutex_};
     const auto [found, is_new] = ports_.try_emplace({flow.inside.host, flow.inside.port});
-    if (is_new) found->second = kFirstPort + used_[address]++ % (UINT16_MAX - kFirstPort);
+    if (is_new) found->second = ports.first_mapped + used_[flow.inside.host]++ % ports.mapped * ports.stride;
     flows_[{address, found->second}] = flow;
     return found->second;
   }
@@ -33,7 +33,6 @@ class TcpNat {
 
  private:
   using Key = std::pair<HostId, std::uint16_t>;
-  static constexpr int kFirstPort = 1024;
 
   std::mutex mutex_;
   std::map<HostId, int> used_;
