@@ -126,7 +126,9 @@ void Uplink::handle_report(Instant now, NeighborId from, const wire::ProbeReport
 
 void Uplink::tick(Instant now) {
   const Duration behind = std::exchange(behind_, 0ms);
-  if (server_) loop_.tick(now, now < paused_until_ ? 0ms : behind, line());
+  // A loop that is ahead of its pacer lacks no CPU. It may have stalled, but would lose as much at any rate.
+  const bool waits_for_line = now < paused_until_ || pacer_.busy_for(now) > 0ms;
+  if (server_) loop_.tick(now, waits_for_line ? 0ms : behind, line());
   if (const auto pause = server_ ? server_->tick(now) : std::nullopt) {
     paused_until_ = now + *pause;
     pacer_.note_drained_at(paused_until_);
