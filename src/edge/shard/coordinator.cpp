@@ -28,6 +28,7 @@ void Coordinator::Meter::note(Duration elapsed, std::uint64_t total) {
 
 Coordinator::Plan Coordinator::update(Instant now, const Survey& survey) {
   std::uint64_t udp_bytes = feeder_.exchange().counters().bytes_sent;
+  lent_.note(now - surveyed_, udp_bytes);
   for (const ShardStatus& shard : survey.shards) udp_bytes += shard.stats.bytes_sent;
   udp_.note(now - surveyed_, udp_bytes);
   http_.note(now - std::exchange(surveyed_, now), survey.http_bytes);
@@ -44,10 +45,10 @@ Coordinator::Plan Coordinator::update(Instant now, const Survey& survey) {
       std::min(std::max(most - udp_.kbps, config_.uplink.to_kbps() * kStreamsShare), uncommitted);
   const double by_cpu =
       survey.http_busy > Shard::kMostBusy / 4 ? http_.kbps * Shard::kMostBusy / survey.http_busy : beside_udp;
+  const double beside_shards = std::max(http_.kbps, survey.http_booked.to_kbps()) + lent_.kbps;
   Plan plan{.conditions = {.event = event,
                            .wall_clock = survey.wall_clock,
-                           .streams = Rate::kbps(std::max(http_.kbps, survey.http_booked.to_kbps()) /
-                                                 config_.shards),
+                           .streams = Rate::kbps(beside_shards / config_.shards),
                            .stream_viewers = 1.0 * survey.http_viewers / config_.shards,
                            .elsewhere = registration_.neighboring_shards(),
                            .edge_list = registration_.edge_list()},

@@ -70,6 +70,7 @@ class Coordinator {
   Registration& registration_;
   Instant surveyed_;
   Meter udp_;
+  Meter lent_;  // Of that, by the feeder.
   Meter http_;
   tracking::EdgeReport report_;
 };
