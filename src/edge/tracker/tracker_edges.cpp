@@ -109,7 +109,7 @@ Verdicts Tracker::hear_origin(Instant now, const Address& from, const Statement&
   Verdicts verdicts = ledger_of(statement.rung).hear_origin(now, from, statement, statement_period(now));
   for (std::size_t i = 0; i < statement.dealings.size(); ++i) {
     if (edges_.is_feeder(statement.dealings[i].peer))
-      verdicts.peers[i] = {.given = UINT8_MAX, .lanes = (1 << kLanes) - 1};
+      verdicts.peers[i] = {.given = UINT8_MAX, .lanes = (1 << kLanes) - 1, .feeder = true};
   }
   return verdicts;
 }

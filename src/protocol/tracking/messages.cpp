@@ -204,7 +204,7 @@ void layout(Io& io, Field<Io, Statement>& statement) {
 template <typename Io>
 void layout(Io& io, Field<Io, Verdict>& verdict) {
   io.u8(verdict.given);
-  io.flags(verdict.overdrawn, verdict.unheard, verdict.insider, verdict.outsider);
+  io.flags(verdict.overdrawn, verdict.unheard, verdict.insider, verdict.outsider, verdict.feeder);
   io.u8(verdict.lanes);
   io.u16(verdict.port);
 }

@@ -54,6 +54,7 @@ struct Verdict {
   // Only to the origin, in a famine (see Ledger): it had the whole stream when that began, or it had not.
   bool insider = false;
   bool outsider = false;
+  bool feeder = false;  // Only to the origin: it is a listed edge's.
 };
 
 struct Verdicts {

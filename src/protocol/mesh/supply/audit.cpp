@@ -48,11 +48,12 @@ void Audit::tick(Instant now, Neighborhood& neighbors, bool flowing, int free_pl
 
 void Audit::assess(Instant now, const Neighbor& neighbor, const Address& address, Duration on_trial) {
   Credit& credit = credits_[neighbor] = {};
-  credit.appointed = relays_ && std::ranges::count(*relays_, address.ip, &Address::ip) > 0;
-  credit.captive = !is_on(Rule::kLedger);
-  if (credit.appointed || !is_on(Rule::kLedger)) return;
   const Books::Record& record = books_.record(neighbor);
   const auto& verdict = record.verdict;
+  credit.feeder = relays_ && verdict && verdict->feeder;
+  credit.appointed = credit.feeder || (relays_ && std::ranges::count(*relays_, address.ip, &Address::ip) > 0);
+  credit.captive = !is_on(Rule::kLedger);
+  if (credit.appointed || !is_on(Rule::kLedger)) return;
   credit.given = verdict ? verdict->given : wary(now) ? 0 : tuning::kReceivers;
   if (!verdict && wary(now) && now - record.listed > kAnswerWait) books_.inquire(neighbor, now);
   // A symmetric NAT shows each host another port. So does every browser, but a captive one reaches no other.

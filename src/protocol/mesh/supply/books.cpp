@@ -16,7 +16,8 @@ Verdict merged(const Verdict& a, const Verdict& b) {
           .lanes = a.lanes | b.lanes,
           .unheard = a.unheard || b.unheard,
           .insider = a.insider || b.insider,
-          .outsider = a.outsider || b.outsider};
+          .outsider = a.outsider || b.outsider,
+          .feeder = a.feeder || b.feeder};
 }
 
 }  // namespace

@@ -33,7 +33,8 @@ struct Credit {
   std::uint8_t most_lanes = wire::kLanes;  // and how many at once.
   bool rationed = false;                   // In repairs, backlog and replacements.
   bool appointed = false;                  // A relay that the organizer has named to the origin.
-  bool captive = false;                    // A tracker has seen what a claim to be captive implies.
+  bool feeder = false;   // At the origin: an edge's. It is appointed, and served before all others.
+  bool captive = false;  // A tracker has seen what a claim to be captive implies.
 
   // What all its bids together count for, beyond a leaf's.
   [[nodiscard]] int budget() const { return 10 * (given + kGrowth); }

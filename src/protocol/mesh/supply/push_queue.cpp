@@ -41,12 +41,13 @@ std::optional<Push> PushQueue::take(Instant now, bool repair_first) {
 
 bool PushQueue::presses(Instant now) const {
   const Heap& repairs = heap(SendClass::kRepair);
-  return !repairs.empty() && repairs.front().turn <= now && size(SendClass::kLive) > 0;
+  return !repairs.empty() && repairs.front().turn <= now &&
+         size(SendClass::kFeed) + size(SendClass::kLive) > 0;
 }
 
 Duration PushQueue::lag(Instant now) const {
-  const Heap& live = heap(SendClass::kLive);
-  return live.empty() ? 0ms : now - live.front().queued;
+  const auto lag_of = [now](const Heap& live) { return live.empty() ? 0ms : now - live.front().queued; };
+  return std::max(lag_of(heap(SendClass::kFeed)), lag_of(heap(SendClass::kLive)));
 }
 
 void PushQueue::note_sent(const Push& push, std::uint16_t counter) {

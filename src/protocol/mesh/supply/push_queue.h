@@ -8,6 +8,7 @@ namespace mixcast {
 
 // In order of priority.
 enum class SendClass : std::uint8_t {
+  kFeed,     // The same as kLive, for an edge's feeder. Its whole audience waits for these.
   kLive,     // What standing orders are owed, and what replaces their losses.
   kRepair,   // What was ordered with a deadline.
   kBacklog,  // The past, for a joiner or a new standing order.
@@ -64,7 +65,7 @@ class PushQueue {
 
   std::size_t capacity_;
   std::size_t size_ = 0;
-  std::array<Heap, 3> heaps_;
+  std::array<Heap, 4> heaps_;
   std::vector<Sent> sent_;  // A ring.
   std::size_t sent_count_ = 0;
 };

@@ -70,8 +70,10 @@ void Pusher::release(Instant now, HeldSegment& segment) {
           if (place.order.lean && segment.is_spare(lane, released)) continue;
           const Duration behind =
               from_ms(to_ms(policy_.terms.head_start) * place.rank) + step * kRoundSpacing;
+          const SendClass send_class =
+              supplier_.is_feeder(place.neighbor) ? SendClass::kFeed : SendClass::kLive;
           queue_.add({now + behind, now, segment.burst().total(), id, place.neighbor, lane, released, sealed,
-                      SendClass::kLive, segment.holdup(lane, released)});
+                      send_class, segment.holdup(lane, released)});
         }
       }
     }
@@ -183,7 +185,7 @@ std::optional<Push> Pusher::take(Instant now) {
     // Whoever takes over from the dead needs the time more. Suspicion may be wrong, so a live push is only
     // put off.
     if (!push->lane || now == push->queued || !neighbors_.suspects(*to, policy_.terms.cadence)) return push;
-    if (std::exchange(push->send_class, SendClass::kBacklog) == SendClass::kLive) queue_.add(*push);
+    if (std::exchange(push->send_class, SendClass::kBacklog) <= SendClass::kLive) queue_.add(*push);
   }
 }
 

@@ -31,6 +31,10 @@ class Supplier {
     return lanes() * policy_.terms.bookable / store_.headroom().factor();
   }
   [[nodiscard]] int free_places() const;
+  [[nodiscard]] bool is_feeder(NeighborId receiver) const {
+    const Neighbor* found = neighbors_.find(receiver);
+    return found != nullptr && credits_[*found].feeder;
+  }
   [[nodiscard]] int booked() const;
   // Whether the neighbor has no picture and can get no whole stream here, while others get all of theirs
   // here. Its repairs would take theirs, and buy it half a stream.
