@@ -160,7 +160,8 @@ class Crowd {
       await(members, sockets);
       const Instant woken = host_now();
       members.remove_if([&](Member& member) { return member.turn(is_over, sockets); });
-      std::this_thread::sleep_for(woken + kShortestTurn - host_now());
+      // For one client, a second wakeup costs more than the turns that it saves.
+      if (members.size() > 1) std::this_thread::sleep_for(woken + kShortestTurn - host_now());
     }
     return tally;
   }
