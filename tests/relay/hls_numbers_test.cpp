@@ -149,6 +149,22 @@ TEST(HlsNumbers, AServerThatMissesReconnectionsKeepsTheOriginsDiscontinuityNumbe
   }
 }
 
+TEST(HlsChunks, AMissedChunkIsAGapThatHasNoBytesAndCannotStartAPlayer) {
+  Chunker origin;
+  Hls hls;
+  for (int number = 0; number <= 150; ++number) {
+    const Segment segment = marked(origin, picture(number, number % 25 == 0));
+    if (number < 10 || number >= 100) hls.add(segment);
+    ASSERT_EQ(hls.is_playable(), number == 150) << number;
+  }
+  ASSERT_EQ(listed_by(hls).size(), 6);
+  for (const ListedChunk& chunk : listed_by(hls)) {
+    const bool is_gap = hls.playlist()->find("#EXT-X-GAP\n#EXTINF:0.001,\n" + chunk.name) != std::string::npos;
+    EXPECT_EQ(hls.chunk(chunk.name) == nullptr, is_gap) << chunk.name;
+  }
+  EXPECT_EQ(hls.listed().size(), 3);
+}
+
 TEST(HlsChunks, ASmallStepBackInTimestampsCostsNoPicture) {
   MarkedHls hls;
   for (int number = 0; number < 200; ++number) {

@@ -1,6 +1,5 @@
 #include "edge/http/hls_playlist.h"
 
-#include "base/crypto/crypto.h"
 #include "media/chunker.h"
 
 namespace mixcast {
@@ -8,19 +7,8 @@ namespace {
 
 constexpr std::size_t kLeastListed = 8;
 constexpr int kLeastTargetsListed = 3;  // RFC 8216, 6.2.2.
-constexpr std::int64_t kMostPlaceholders = 32;
+constexpr std::int64_t kMostGaps = 32;
 constexpr std::size_t kMostRanges = 256;
-
-std::string leading_tables(const std::string& media) {
-  ProgramTables tables;
-  std::string packets;
-  for (const TsPacket packet : ts_packets(bytes_of(media))) {
-    if (tables.is_table(packet)) packets.append(packet.bytes().begin(), packet.bytes().end());
-    tables.observe(packet);
-    if (tables.complete()) break;
-  }
-  return packets;
-}
 
 }  // namespace
 
@@ -53,10 +41,20 @@ std::optional<std::string> HlsPlaylist::text() const {
     const Entry& chunk = chunks_[at];
     if (chunk.after_break) text += "#EXT-X-DISCONTINUITY\n";
     if (chunk.date) text += fmt::format("#EXT-X-PROGRAM-DATE-TIME:{}\n", hls_date(*chunk.date));
-    if (chunk.is_placeholder) text += "#EXT-X-GAP\n";
+    if (chunk.media == nullptr) text += "#EXT-X-GAP\n";
     text += fmt::format("#EXTINF:{:.3f},\n{}\n", to_seconds(chunk.length), chunk.name);
   }
   return ended_ ? text + "#EXT-X-ENDLIST\n" : text;
+}
+
+bool HlsPlaylist::is_playable() const { return ended_ || listed().size() >= kLeastHlsChunks; }
+
+std::vector<HlsChunk> HlsPlaylist::listed() const {
+  std::vector<HlsChunk> chunks;
+  for (std::size_t at = first_listed_; at < end_listed_; ++at) {
+    if (chunks_[at].media != nullptr) chunks.push_back(chunks_[at]);
+  }
+  return chunks;
 }
 
 std::shared_ptr<const std::string> HlsPlaylist::media(std::string_view name) const {
@@ -65,19 +63,18 @@ std::shared_ptr<const std::string> HlsPlaylist::media(std::string_view name) con
 }
 
 void HlsPlaylist::fill_up_to(const ChunkMark& next) {
-  if (chunks_.empty() || next.sequence - chunks_.back().sequence - 1 > kMostPlaceholders) return;
+  if (chunks_.empty() || next.sequence - chunks_.back().sequence - 1 > kMostGaps) return;
   // Only a new playlist can leap to the origin's discontinuity number.
   if (next.discontinuities - chunks_.back().discontinuities > next.sequence - chunks_.back().sequence) return;
   while (chunks_.back().sequence + 1 < next.sequence) {
-    Entry placeholder = chunks_.back();
-    placeholder.name = fmt::format("missed-{}.ts", ++placeholder.sequence);
-    placeholder.media = std::make_shared<std::string>(leading_tables(*placeholder.media));
-    placeholder.length = 1ms;
-    placeholder.date.reset();
-    placeholder.is_placeholder = true;
-    placeholder.after_break = next.discontinuities > placeholder.discontinuities + 1;
-    placeholder.discontinuities += placeholder.after_break ? 1 : 0;
-    chunks_.push_back(std::move(placeholder));
+    Entry gap = chunks_.back();
+    gap.name = fmt::format("missed-{}.ts", ++gap.sequence);
+    gap.media = nullptr;
+    gap.length = 1ms;
+    gap.date.reset();
+    gap.after_break = next.discontinuities > gap.discontinuities + 1;
+    gap.discontinuities += gap.after_break ? 1 : 0;
+    chunks_.push_back(std::move(gap));
   }
 }
 

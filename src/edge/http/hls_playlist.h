@@ -24,8 +24,9 @@ struct HlsChunk {
 
 // A live media playlist (RFC 8216) that lists chunks under the origin's numbers.
 //
-// A playlist's numbers are consecutive. So a chunk that this server has missed gets a placeholder, which has
-// only tables. After a far jump, the new chunks wait until they fill a playlist, and then replace the old.
+// A playlist's numbers are consecutive. So a chunk that this server has missed is listed as a gap
+// (EXT-X-GAP), which has no media. After a far jump, the new chunks wait until they fill a playlist, and then
+// replace the old.
 class HlsPlaylist {
  public:
   // The origin's. It never falls.
@@ -37,11 +38,10 @@ class HlsPlaylist {
 
   // Nothing until there is a chunk.
   [[nodiscard]] std::optional<std::string> text() const;
-  [[nodiscard]] bool is_playable() const { return ended_ || end_listed_ - first_listed_ >= kLeastHlsChunks; }
+  [[nodiscard]] bool is_playable() const;
   [[nodiscard]] Duration listed_length() const { return length_of(first_listed_, end_listed_); }
-  [[nodiscard]] std::vector<HlsChunk> listed() const {
-    return {chunks_.begin() + first_listed_, chunks_.begin() + end_listed_};
-  }
+  // Without the gaps.
+  [[nodiscard]] std::vector<HlsChunk> listed() const;
   // Null if it is not kept.
   [[nodiscard]] std::shared_ptr<const std::string> media(std::string_view name) const;
 
@@ -50,7 +50,6 @@ class HlsPlaylist {
     std::int64_t sequence = 0;
     std::int64_t discontinuities = 0;
     bool after_break = false;
-    bool is_placeholder = false;
   };
 
   void fill_up_to(const ChunkMark& next);
