@@ -44,7 +44,7 @@ A drained edge does not exit, since its unit would start it again a second later
 - An edge's HTTP streams ended only because its process did. The idle edge has to end them (`product.edge` hung).
 - At first an ended server followed the shared counter, whoever had raised it. A standby that merely came back after an End then reopened the primary, and ended the replay. Now only an order is followed.
 - "The encoder stays on" was wrong for a standby that was away during a change of the key. It admitted the old key before it had read etcd (3 of 4 tries), and published that encoder after a failover.
-  A key now carries the time of its change, and whoever came later is dropped. Refusing all encoders until etcd answers would lose the input whenever etcd is down.
+  A key then carried the time of its change, which [a rule without clocks](api-behind.md) has replaced. Refusing all encoders until etcd answers would lose the input whenever etcd is down.
 
 ## When an ended server follows its partner
 

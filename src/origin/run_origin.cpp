@@ -251,12 +251,20 @@ class OriginHost {
     if (options_.on_warning) options_.on_warning(warning);
   }
 
+  void exchange_standby_status(Instant now) {
+    if (options_.api_progress) partnership_->member().election().set_api_progress(options_.api_progress());
+    if (!options_.on_standby) return;
+    standby::Status status = partnership_->member().status(now);
+    if (end_wished_ != kNever || ingest_.ended()) status.went_on_at = kLongAgo;
+    options_.on_standby(status);
+  }
+
   void take_stock() {
     const Instant now = host_now();
     const EventTime time = wall_clock();  // It may have been set, as when a time server first answers.
     const OriginStats stats = publisher_.stats();
     publisher_.set_wall_clock(now, time);
-    if (driver_ && options_.on_standby) options_.on_standby(partnership_->member().status(now));
+    if (driver_) exchange_standby_status(now);
     events_.add(stats);
     port_.review(now, time, stats);
     if (options_.on_input_wait)

@@ -43,7 +43,7 @@ describe("a pair", { concurrency: true }, () => {
     rmSync(join(show.folder, `data${primary.index}`), { recursive: true });
     for (const api of [second, await start(pair, primary.index)]) {
       await until("it has the title", async () => (await api.get("page")).title === page.title);
-      assert.deepEqual([await api.get("page"), await api.get("stream-key"), await api.get("poster")], [page, { key: KEY }, POSTER]);
+      assert.deepEqual([await api.get("page"), await until("etcd confirms the key", () => api.get("stream-key")), await api.get("poster")], [page, { key: KEY }, POSTER]);
     }
     const { kvs } = await (await fetch(`${pair.etcdUrl}/v3/kv/range`, { method: "POST", body: '{"key":"AA==","range_end":"AA=="}' })).json();
     assert.ok(kvs.length > 2 && !kvs.some(({ value }) => Buffer.from(value, "base64").includes(KEY)));
@@ -71,12 +71,38 @@ describe("a pair", { concurrency: true }, () => {
     const flags = (index) => ["--no-port-mapping", "--input", `rtmp://${pair.hosts[index]}:1935`, "--stream-key", "the-old-stream-key"];
     const first = new Api((await pair.start(0, ...flags(0))).control);
     await until("etcd takes it", () => first.ok("PUT", "stream-key", { key: KEY }));
+    await pair.servers[0].stop("SIGKILL");
     pair.etcd.child.kill("SIGSTOP");
     const second = new Api((await pair.start(1, ...flags(1))).control);
     show.ffmpeg(`-re -i clip.ts -c copy -f flv rtmp://${pair.hosts[1]}:1935/live/the-old-stream-key`);
     await until("the encoder is on", async () => (await second.get("encoders")).encoders.length === 1);
+    for (const path of ["stream-key", "events", "events/1"]) assert.equal(await second.refusal("GET", path), "etcd_unavailable");
     pair.etcd.child.kill("SIGCONT");
     await until("the encoder is dropped", async () => (await second.get("encoders")).encoders.length === 0, 20);
+  });
+
+  story("without etcd, a server hears from its partner that its key is replaced, and refuses it", async (show, pair) => {
+    await show.makeClip("clip.ts", 2);
+    const flags = (index) => ["--no-port-mapping", "--input", `rtmp://${pair.hosts[index]}:1935`, "--stream-key", "the-old-stream-key"];
+    const first = new Api((await pair.start(0, ...flags(0))).control);
+    await until("etcd takes it", () => first.ok("PUT", "stream-key", { key: KEY }));
+    await pair.etcd.stop("SIGKILL");
+    const second = await pair.start(1, ...flags(1));
+    await second.says(/a partner has changed the stream key/);
+    show.ffmpeg(`-re -i clip.ts -c copy -f flv rtmp://${pair.hosts[1]}:1935/live/the-old-stream-key`);
+    await second.says(/wrong stream key/);
+  });
+
+  story("a server that slept through an End joins the next event, without waiting for video", async (show, pair) => {
+    const [first, second] = [await start(pair, 0), await start(pair, 1)];
+    const reaches = (state, api, ...request) => until(`${request} gives ${state}`, async () => (await api.ok(...request)).state === state);
+    await reaches("open", second, "GET", "events/1");
+    pair.servers[1].child.kill("SIGSTOP");
+    await reaches("ended", first, "POST", "events/1/end");
+    await reaches("open", first, "PUT", "events/2");
+    await until("the first server has a term for it", async () => (await first.get("status")).standby.acting);
+    pair.servers[1].child.kill("SIGCONT");
+    await reaches("open", second, "GET", "events/2");
   });
 
   for (const cause of ["an order", "video"]) story(`an ended server stays ended when its partner restarts, until ${cause} begins the next event`, async (show, pair) => {

@@ -159,7 +159,8 @@ TEST(HlsChunks, AMissedChunkIsAGapThatHasNoBytesAndCannotStartAPlayer) {
   }
   ASSERT_EQ(listed_by(hls).size(), 6);
   for (const ListedChunk& chunk : listed_by(hls)) {
-    const bool is_gap = hls.playlist()->find("#EXT-X-GAP\n#EXTINF:0.001,\n" + chunk.name) != std::string::npos;
+    const bool is_gap =
+        hls.playlist()->find("#EXT-X-GAP\n#EXTINF:0.001,\n" + chunk.name) != std::string::npos;
     EXPECT_EQ(hls.chunk(chunk.name) == nullptr, is_gap) << chunk.name;
   }
   EXPECT_EQ(hls.listed().size(), 3);

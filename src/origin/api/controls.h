@@ -50,6 +50,9 @@ struct Controls {
   IngestRemote ingest;
   Orders orders;
   std::atomic<Phase> phase = Phase::kStarting;
+  // It has lately listened for partners without a pause, and none was in a later event. That holds until
+  // then.
+  std::atomic<Instant> in_step_until = kLongAgo;
   standby::Worker worker;  // For calls to `ingest`.
   std::unique_ptr<SettingsStore> store;
 };

@@ -18,6 +18,11 @@ tl::unexpected<Refusal> no_such_event(EventNumber id, const Settings& settings) 
   return refuse(404, "no_such_event", "there is no event {}: the newest is {}", id, settings.event);
 }
 
+tl::unexpected<Refusal> events_unknown() {
+  return refuse(503, "etcd_unavailable",
+                "this server has yet to hear from etcd which events there have been");
+}
+
 // Answers with the event once it is in none of those states, or else with 202.
 http::Response await_past(const Controls& controls, EventNumber id, const std::vector<std::string>& states,
                           int status) {
@@ -33,7 +38,9 @@ http::Response await_past(const Controls& controls, EventNumber id, const std::v
 Reply order_end(Controls& controls, EventNumber id, const Outcome<>& synced) {
   const auto now = controls.store->now();
   // Without etcd an event can still be ended, by a server that knows which one it is in.
-  if (!synced && !now->knows_event) return tl::unexpected{synced.error()};
+  const bool may_be_behind = controls.phase == Phase::kOpen && !controls.orders.ends(id) &&
+                             host_now() > controls.in_step_until.load();
+  if (!synced && (!now->knows_event || may_be_behind)) return tl::unexpected{synced.error()};
   if (id > now->settings.event) return no_such_event(id, now->settings);
   if (id == now->settings.event) controls.orders.end(id);
   return await_past(controls, id, {"starting", "open", "ending"}, 200);
@@ -52,6 +59,7 @@ json describe_event(const Controls& controls, EventNumber id) {
 
 Reply list_events(const Call& call) {
   const auto now = call.controls.store->now();
+  if (!now->knows_event) return events_unknown();
   json events = json::array();
   for (const auto& [id, ordinal] : now->settings.ended) events.push_back(describe_event(call.controls, id));
   if (!now->settings.has_ended()) events.push_back(describe_event(call.controls, now->settings.event));
@@ -61,6 +69,7 @@ Reply list_events(const Call& call) {
 Reply get_event(const Call& call) {
   return parse_event_id(call.name).and_then([&](EventNumber id) -> Reply {
     const auto now = call.controls.store->now();
+    if (!now->knows_event) return events_unknown();
     if (id != now->settings.event && !now->settings.ended.contains(id))
       return no_such_event(id, now->settings);
     return answer(describe_event(call.controls, id));

@@ -25,8 +25,9 @@ class IngestRemote {
   [[nodiscard]] Fd connect();
 
   Answer publisher() { return ask("who"); }
-  Answer set_key(const std::string& key, std::int64_t set_at_ms) {
-    return ask(fmt::format("key {} {}", key, set_at_ms));
+  // It drops a publisher that came after `checked_at`, when the old key was last known to hold.
+  Answer set_key(const std::string& key, Instant checked_at) {
+    return ask(fmt::format("key {} {}", key, checked_at.time_since_epoch().count()));
   }
   Answer drop(const std::string& id) { return ask("drop " + id); }
 

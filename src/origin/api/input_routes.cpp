@@ -4,7 +4,12 @@
 namespace mixcast::api {
 namespace {
 
-Reply answer_key(const Snapshot& now) { return answer({{"key", now.stream_key}}); }
+Reply answer_key(const Snapshot& now) {
+  if (now.lacks_key)
+    return refuse(503, "etcd_unavailable",
+                  "a partner has had a newer stream key than etcd has. Set a new one");
+  return answer({{"key", now.stream_key}});
+}
 
 Reply answer_encoders(const IngestRemote::Answer& publisher) {
   if (!publisher) return refuse(503, "ingest_unavailable", "{}", publisher.error());
@@ -33,13 +38,16 @@ http::Response ask_ingest(Controls& controls, const std::function<Reply(IngestRe
 
 }  // namespace
 
-Reply get_stream_key(const Call& call) { return answer_key(*call.controls.store->now()); }
+// It asks etcd, since a partner may have changed the key.
+Reply get_stream_key(const Call& call) {
+  const auto change_nothing = [](Settings&) { return Outcome<>{}; };
+  return change(call, change_nothing, answer_key);
+}
 
 Reply set_stream_key(const Call& call) {
   return parse_stream_key(call.request.body).map([&](const std::string& key) {
     const auto edit = [key](Settings& settings) {
-      if (std::exchange(settings.values[kStreamKey], key) != key)
-        settings.key_set_at_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
+      settings.values[kStreamKey] = key;
       return Outcome<>{};
     };
     return change(call, edit, answer_key);

@@ -4,10 +4,15 @@
 
 namespace mixcast::api {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Settings, revision, values, drained_edges, webhooks, key_set_at_ms, event,
-                                   ordered, ended)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Settings, revision, values, drained_edges, webhooks,
+                                                key_version, event, ordered, ended)
 
 std::string Settings::poster_name() const { return values.contains(kPoster) ? values.at(kPoster) : ""; }
+
+bool Settings::is_settled(EventNumber number) const {
+  return number < event && ended.contains(number) &&
+         (ended.at(number) != 0 || ended.rbegin()->first > number);
+}
 
 void Settings::set_poster(SharedPoster picture) {
   values[kPoster] = picture ? picture->sha256 : "";
@@ -22,9 +27,13 @@ void Settings::note_end(EventNumber number, std::uint32_t ordinal) {
 Settings merge(const Settings& own, const Settings& shared) {
   Settings merged = own.revision > shared.revision ? own : shared;
   for (const Settings* each : {&own, &shared}) {
+    merged.key_version = std::max(merged.key_version, each->key_version);
     merged.event = std::max(merged.event, each->event);
     merged.ordered = std::max(merged.ordered, each->ordered);
     for (const auto& [number, ordinal] : each->ended) merged.note_end(number, ordinal);
+  }
+  for (auto& [number, ordinal] : merged.ended) {
+    if (shared.is_settled(number)) ordinal = shared.ended.at(number);
   }
   if (merged.poster_name() == own.poster_name()) merged.poster = own.poster;
   return merged;

@@ -22,21 +22,23 @@ inline constexpr const char* kStreamKey = "stream_key";
 struct Settings {
   static constexpr std::size_t kMaxEndedEvents = 100;
 
-  // It counts the changes of the next five members.
+  // It counts the changes of the next four members.
   std::int64_t revision = 0;
   Values values;        // They override the flags.
   SharedPoster poster;  // The one that `values` names. It is stored apart, and null until it is found.
   std::set<std::string> drained_edges;
-  Values webhooks;                 // Their URLs.
-  std::int64_t key_set_at_ms = 0;  // Unix time at which the API changed the stream key, or 0.
+  Values webhooks;  // Their URLs.
 
-  // These three only ever advance, so partners need not agree on who changed them last.
+  // These four only ever advance, so partners need not agree on who changed them last.
+  std::uint32_t key_version = 0;  // It counts the changes of the stream key.
   EventNumber event = 1;
   EventNumber ordered = 0;  // The newest that the API has begun, or that went on air. Partners follow it.
   std::map<EventNumber, std::uint32_t> ended;  // Each with its ordinal in the archive, or 0.
 
   [[nodiscard]] std::string poster_name() const;
   [[nodiscard]] bool has_ended() const { return ended.contains(event); }
+  // Whether that event's ordinal stands. A server that ends it only now may hold a later event already.
+  [[nodiscard]] bool is_settled(EventNumber number) const;
   void set_poster(SharedPoster picture);
   void note_end(EventNumber number, std::uint32_t ordinal);
   bool operator==(const Settings&) const = default;

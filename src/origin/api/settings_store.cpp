@@ -1,5 +1,7 @@
 #include "origin/api/settings_store.h"
 
+#include "base/crypto/hex.h"
+
 namespace mixcast::api {
 namespace {
 
@@ -42,7 +44,8 @@ SettingsStore::SettingsStore(Config config, SettingsFile file, std::optional<Sha
     : config_(std::move(config)),
       file_(std::move(file)),
       shared_(std::move(shared)),
-      settings_(file_.saved()) {
+      settings_(file_.saved()),
+      unknown_key_(to_hex(fresh_seed())) {
   publish(with_own_changes(settings_));
 }
 
@@ -70,8 +73,20 @@ void SettingsStore::enter_newest() {
 
 void SettingsStore::join_newest() {
   post([this] {
-    is_joining_ = true;
-    std::ignore = commit(change_nothing);
+    const bool was_joining = std::exchange(is_joining_, true);
+    if (commit_facts()) return;
+    settings_.event = now()->own_event;
+    is_joining_ = was_joining;
+  });
+}
+
+void SettingsStore::note_partners(const standby::ApiProgress& theirs) {
+  post([this, theirs] {
+    if (theirs.event <= now()->settings.event && theirs.key_version <= settings_.key_version) return;
+    lacks_events_ = lacks_events_ || theirs.event > settings_.event;
+    settings_.event = std::max<EventNumber>(settings_.event, theirs.event);
+    partners_key_version_ = std::max(partners_key_version_, theirs.key_version);
+    commit_facts();
   });
 }
 
@@ -79,16 +94,13 @@ void SettingsStore::note_order(EventNumber event) {
   post([this, event] { settings_.ordered = std::max(settings_.ordered, event); });
 }
 
-// The end is a fact whether or not etcd hears of it now.
 void SettingsStore::note_end(std::function<std::uint32_t()> find_ordinal) {
   post([this, find_ordinal = std::move(find_ordinal)] {
     const EventNumber event = now()->own_event;
     is_joining_ = false;
     settings_.event = std::max(settings_.event, event);
     settings_.note_end(event, find_ordinal());
-    if (commit(change_nothing)) return;
-    file_.save(settings_).or_else(warn);
-    publish(with_own_changes(settings_));
+    if (!commit_facts()) file_.save(settings_).or_else(warn);
   });
 }
 
@@ -116,9 +128,19 @@ Settings SettingsStore::with_own_changes(Settings settings) const {
     if (!is_new_ || !settings.values.contains(name)) continue;
     settings.values[name] = value;
     if (name == kPoster) settings.poster = config_.page.poster;
-    if (name == kStreamKey) settings.key_set_at_ms = 0;
   }
   return settings;
+}
+
+const std::string& SettingsStore::key_in(const Settings& settings) const {
+  return settings.values.contains(kStreamKey) ? settings.values.at(kStreamKey) : config_.stream_key;
+}
+
+// They apply whether or not etcd hears of them now. Returns whether it did.
+bool SettingsStore::commit_facts() {
+  if (commit(change_nothing)) return true;
+  publish(with_own_changes(settings_));
+  return false;
 }
 
 Outcome<> SettingsStore::commit(const Edit& edit) {
@@ -131,7 +153,7 @@ Outcome<> SettingsStore::commit(const Edit& edit) {
     return refuse(507, "disk_failed", "{}", saved.error());
   if (!saved && std::exchange(complaint_, saved.error()) != saved.error()) warn(complaint_);
   settings_ = *next;
-  is_new_ = false;
+  is_new_ = lacks_events_ = false;
   publish(settings_);
   is_joining_ = false;
   return edited;
@@ -139,15 +161,20 @@ Outcome<> SettingsStore::commit(const Edit& edit) {
 
 Outcome<Settings> SettingsStore::agree(const Edit& edit, Outcome<>& edited) {
   for (int swaps = 0; swaps < kMostSwaps; ++swaps) {
+    const Instant asked = host_now();
     const Result<Settings> theirs = shared_ ? shared_->read() : settings_;
     if (!theirs) return lacks_etcd(theirs.error());
     Settings known = merge(settings_, *theirs);
     if (shared_ && !known.poster && !known.poster_name().empty())
       known.poster = shared_->read_poster(known.poster_name()).value_or(nullptr);
     Settings next = with_own_changes(known);
+    if (key_in(next) == now()->stream_key && known.key_version >= partners_key_version_)
+      key_checked_at_ = asked;
     edited = edit(next);
     if (!edited) next = with_own_changes(known);
     if (!has_same_choices(next, known)) ++next.revision;
+    if (key_in(next) != key_in(known))
+      next.key_version = std::max(known.key_version, partners_key_version_) + 1;
     const Result<bool> swapped = shared_ ? shared_->write(next) : true;
     if (!swapped) return lacks_etcd(swapped.error());
     if (*swapped) return next;
@@ -158,11 +185,14 @@ Outcome<Settings> SettingsStore::agree(const Edit& edit, Outcome<>& edited) {
 void SettingsStore::publish(const Settings& settings) {
   Values values = settings.values;
   values.merge(values_of(config_));
+  const bool lacks_key = settings.key_version < partners_key_version_;
   Snapshot next{.settings = settings,
                 .page = {values[kTitle], values[kStartsAt],
                          settings.values.contains(kPoster) ? settings.poster : config_.page.poster},
-                .stream_key = values[kStreamKey],
-                .knows_event = !shared_ || !is_new_};
+                .stream_key = lacks_key ? unknown_key_ : key_in(settings),
+                .lacks_key = lacks_key,
+                .key_checked_at = key_checked_at_,
+                .knows_event = !shared_ || !(is_new_ || lacks_events_)};
   {
     const std::scoped_lock lock{mutex_};
     next.own_event = is_joining_ ? settings.event : snapshot_->own_event;

@@ -9,6 +9,7 @@
 #include "origin/api/refusal.h"
 #include "origin/api/settings_file.h"
 #include "origin/api/shared_settings.h"
+#include "origin/failover/heartbeat.h"
 
 namespace mixcast::api {
 
@@ -17,8 +18,14 @@ struct Snapshot {
   Settings settings;
   PageDetails page;  // The settings' values, or else the flags'.
   std::string stream_key;
+  // A partner has a later key, which etcd has yet to tell. `stream_key` is then one that nobody knows.
+  bool lacks_key = false;
+  // The key that this server took was still the newest then. Whoever it admitted later may have come after a
+  // change.
+  Instant key_checked_at = kLongAgo;
   EventNumber own_event = 0;  // The one that this server runs, or last ran. A partner may have begun another.
-  // Since its start, a server with partners has heard from etcd which event is on. Until then it guesses.
+  // A server with partners has read etcd since its start, and since a partner showed it to be behind.
+  // Otherwise it guesses.
   bool knows_event = false;
 };
 
@@ -48,8 +55,10 @@ class SettingsStore {
 
   // This server runs the newest event from now on.
   void enter_newest();
-  // It carries video, though its event is over. So it is in the newest event, or has begun another.
+  // Its origin goes on, though its event is over. So it is in the newest event, or has begun another.
   void join_newest();
+  // By their heartbeats. It tells a server without etcd what it lacks.
+  void note_partners(const standby::ApiProgress& theirs);
   // Partners should enter that event. They hear so once etcd does.
   void note_order(EventNumber event);
   // Its event has ended. `find_ordinal` is called first, on the store's thread.
@@ -63,6 +72,8 @@ class SettingsStore {
   void post(std::function<void()> job);
   void run(const std::stop_token& stop);
   [[nodiscard]] Settings with_own_changes(Settings settings) const;
+  [[nodiscard]] const std::string& key_in(const Settings& settings) const;
+  bool commit_facts();
   Outcome<> commit(const Edit& edit);
   Outcome<Settings> agree(const Edit& edit, Outcome<>& edited);
   void publish(const Settings& settings);
@@ -74,6 +85,10 @@ class SettingsStore {
   Settings settings_;
   bool is_new_ = true;      // Its changed flags are not in `settings_` yet.
   bool is_joining_ = true;  // Its event is the newest, or the next if that has ended.
+  bool lacks_events_ = false;
+  std::uint32_t partners_key_version_ = 0;
+  const std::string unknown_key_;
+  Instant key_checked_at_ = kLongAgo;
   std::string complaint_;
   std::function<void(const Snapshot&)> on_change_;
 

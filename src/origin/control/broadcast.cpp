@@ -57,11 +57,7 @@ class Director {
     origin.end_input = [&] { intake_.end(); };
     origin.on_ended = [&] { note_end(); };
     origin.on_input_ended = [&] { input_ended_ = true; };
-    origin.take_request = [&](Term term) { return controls_.orders.take_request(term); };
-    origin.on_standby = [&](const standby::Status& status) {
-      stocktaker_.note(status);
-      room_.update(status);
-    };
+    connect_standby(origin);
     origin.on_own_tracker = [&](Tracker& tracker) { tracker_ = &tracker; };
     origin.keep_own_tracker = [&](Tracker tracker) { kept_tracker_.emplace(std::move(tracker)); };
     origin.on_input_wait = [&](const InputWait& wait) { stocktaker_.note(wait); };
@@ -88,6 +84,20 @@ class Director {
   }
 
  private:
+  void connect_standby(OriginOptions& origin) {
+    origin.take_request = [&](Term term) { return controls_.orders.take_request(term); };
+    origin.api_progress = [&] {
+      const auto now = controls_.store->now();
+      return standby::ApiProgress{now->settings.key_version,
+                                  static_cast<std::uint32_t>(now->knows_event ? now->own_event : 0)};
+    };
+    origin.on_standby = [&](const standby::Status& status) {
+      stocktaker_.note(status);
+      room_.update(status);
+      station_.note_standby(status);
+    };
+  }
+
   [[nodiscard]] api::EventNumber event_number() const { return controls_.store->now()->own_event; }
   [[nodiscard]] bool end_requested() const {
     return end_due_ != kNever || controls_.orders.ends(event_number());
@@ -151,19 +161,9 @@ class Director {
     station_.note_end(last_end_);
   }
 
-  // A server that started just at an End can be in the next event under the number of the last.
-  void check_event(bool carries_video) {
-    constexpr int kSecondsToBeSure = 5;
-    const auto now = controls_.store->now();
-    const bool is_over = now->own_event < now->settings.event || now->settings.has_ended();
-    seconds_beyond_end_ = is_over && carries_video ? seconds_beyond_end_ + 1 : 0;
-    if (seconds_beyond_end_ == kSecondsToBeSure) controls_.store->join_newest();
-  }
-
   void tell_scripts(const Stocktaker::Stock& stock, const Verdict& verdict) {
-    if (ended_ || input_ended_ || end_requested()) return;
+    if (ended_ || input_ended_ || end_requested() || station_.is_past_end()) return;
     const Conditions& now = stock.conditions;
-    check_event(now.stands_by() ? now.standby->partner_acts && !now.standby->not_ready : stock.has_input);
     if (stock.has_input && !now.stands_by()) station_.note_on_air();
     for (api::Notification& each :
          notifier_.weigh({event_number(), stock.has_input, now.stands_by(), verdict.advice}))
@@ -190,8 +190,8 @@ class Director {
     for (const Judge::News& news : judge_.take_news()) news.bad ? warn(news.text) : tell(false, news.text);
     if (const auto news = identity_.mapping.poll_news()) tell(false, *news);
     if (const auto before = std::exchange(relays_, stock.sample.relays); before != relays_)
-      tell(relays_ < before,
-           fmt::format("a relay has {}, which makes {}", relays_ < before ? "gone" : "joined", relays_));
+      tell(relays_ < before, fmt::format("a relay has {}; relays and edges: {}",
+                                         relays_ < before ? "gone" : "joined", relays_));
     page_.update({.viewers = stock.sample.viewers,
                   .on_air = stock.has_input,
                   .closing = ended_,
@@ -247,7 +247,6 @@ class Director {
   Judge judge_;
   Notifier notifier_;
   const SegmentId last_end_ = read_notes(options_.origin.data).value_or(Notes{}).last_end();
-  int seconds_beyond_end_ = 0;
   bool input_ended_ = false;
   std::int64_t relays_ = 0;
   std::int64_t disk_free_mb_ = 0;

@@ -9,6 +9,10 @@ namespace mixcast {
 namespace {
 
 constexpr const char* kFolder = "api";
+constexpr Duration kLongestSecond = 3s;  // Of the origin's loop, unless the process was paused.
+constexpr const char* kLacksKey =
+    "a partner has changed the stream key, so this server admits no encoder until it has the new one from "
+    "etcd";
 
 }  // namespace
 
@@ -80,6 +84,10 @@ void Station::note_end(SegmentId last_end) {
     const bool was_copied =
         !options_.origin.standby.partners.empty() && std::ranges::any_of(now->settings.ended, has_it);
     const std::uint32_t ordinal = stored.number > last_end && !was_copied ? stored.event.ordinal : 0;
+    // A server that was away at the end may have copied the next event since. Its partner has told of the
+    // end.
+    if (now->settings.is_settled(now->own_event) && now->settings.ended.at(now->own_event) != ordinal)
+      return now->settings.ended.at(now->own_event);
     const std::string id =
         fmt::format("{} {} {}", to_hex(identity_.key.channel), now->own_event, stored.event.random);
     controls_.webhooks.send(
@@ -90,6 +98,26 @@ void Station::note_end(SegmentId last_end) {
     controls_.webhooks.wait_for_disk();
     return ordinal;
   });
+}
+
+void Station::note_standby(const standby::Status& status) {
+  if (std::exchange(partners_, status.partners_api) != status.partners_api)
+    controls_.store->note_partners(partners_);
+  const Instant now = host_now();
+  const bool was_awake = now - std::exchange(standby_noted_at_, now) < kLongestSecond;
+  const bool is_in_step = was_awake && partners_.event <= controls_.store->now()->own_event;
+  controls_.in_step_until = is_in_step ? now + kLongestSecond : kLongAgo;
+
+  const bool goes_on = controls_.phase == api::Phase::kOpen && is_past_end();
+  past_end_since_ = goes_on ? std::min(past_end_since_, now) : kNever;
+  if (status.went_on_at <= past_end_since_) return;
+  past_end_since_ = kNever;
+  controls_.store->join_newest();
+}
+
+bool Station::is_past_end() const {
+  const auto now = controls_.store->now();
+  return now->own_event < now->settings.event || now->settings.has_ended();
 }
 
 // After the end the primary serves viewers their last seconds, while a standby has left already. If that
@@ -111,16 +139,18 @@ void Station::move_on() {
 void Station::follow(const api::Snapshot& now) {
   controls_.webhooks.follow(now.settings.webhooks);
   if (std::exchange(stream_key_, now.stream_key) == now.stream_key) return;
-  controls_.ingest.set_key(stream_key_, now.settings.key_set_at_ms).or_else(warn);
-  room_->notice("the stream key has changed");
+  controls_.ingest.set_key(stream_key_, now.key_checked_at).or_else(warn);
+  if (now.lacks_key) warn(kLacksKey);
+  room_->notice(now.lacks_key ? kLacksKey : "the stream key has changed");
   show_addresses();
 }
 
 void Station::show_addresses(const std::optional<std::string>& page_link) {
   const std::scoped_lock lock{addresses_mutex_};
   page_link_ = page_link.value_or(page_link_);
+  const auto now = controls_.store->now();
   std::vector<Handout> handouts =
-      handouts_for(identity_, controls_.store->now()->stream_key, page_link_, options_);
+      handouts_for(identity_, now->lacks_key ? "unknown" : now->stream_key, page_link_, options_);
   room_->update(handouts);
   handouts.push_back({"Control room", room_->url(), identity_.control_token});
   handouts.push_back({"API address", room_->api_url(), identity_.control_token});

@@ -20,6 +20,11 @@ class Station {
   void note_on_air();
   // That event's end is in the archive. Its segments lie above `last_end`. It does not block.
   void note_end(SegmentId last_end);
+  // Once a second, with partners. A server that was away at an End goes on as if there had been none, and so
+  // has to take the next event's number.
+  void note_standby(const standby::Status& status);
+  // Whether a partner has ended the event whose number this server has.
+  [[nodiscard]] bool is_past_end() const;
   // Whether a later event than this server's has been ordered or is on air, and its time has come.
   [[nodiscard]] bool is_behind() const;
   void move_on();
@@ -41,6 +46,9 @@ class Station {
   api::Controls controls_;
   std::optional<ControlRoom> room_;
   Instant ended_at_ = kLongAgo;
+  Instant standby_noted_at_ = kLongAgo;
+  Instant past_end_since_ = kNever;
+  standby::ApiProgress partners_;
   api::EventNumber announced_ = 0;
   bool has_started_ = false;
   std::string stream_key_;  // That mixcast-ingest has. Only for the store's thread.

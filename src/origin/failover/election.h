@@ -40,6 +40,8 @@ class Election {
                const Fitness& fitness);
   // It is void after `until`, and once a new term has begun.
   void ask(Request request, Instant until);
+  // Only for partners to hear.
+  void set_api_progress(const ApiProgress& own) { state_.api = own; }
   // When deposed. `complete`: all up to `last` has been published, so its successor may go on from there.
   void step_down(SegmentId last, bool complete = true);
   void end_event(SegmentId last, EventTime time);

@@ -47,6 +47,8 @@ void write_state(Writer& out, const State& state) {
   out.u48(state.ended.time_since_epoch() / 1ms);
   out.u32(state.numbered_in);
   out.u48(std::min<Duration>(state.disk_age, 24h * 36'500) / 1ms);
+  out.u32(state.api.key_version);
+  out.u32(state.api.event);
 }
 
 State read_state(Reader& in) {
@@ -83,6 +85,7 @@ State read_state(Reader& in) {
   state.ended = EventTime{in.u48() * 1ms};
   state.numbered_in = in.u32();
   state.disk_age = in.u48() * 1ms;
+  state.api = {in.u32(), in.u32()};
   if (state.role > Role::kEnded || state.flaw > Flaw::kOtherTickets ||
       std::max(state.highest_term, state.accepts) >= kLastTerm || state.servers == 0)
     in.reject();

@@ -50,6 +50,17 @@ struct Receipt {
   bool operator==(const Receipt&) const = default;
 };
 
+// How far a server has followed the API. A partner that cannot reach etcd learns from it that it is behind.
+struct ApiProgress {
+  std::uint32_t key_version = 0;
+  std::uint32_t event = 0;
+
+  void add(const ApiProgress& other) {
+    *this = {std::max(key_version, other.key_version), std::max(event, other.event)};
+  }
+  bool operator==(const ApiProgress&) const = default;
+};
+
 // What a member says of itself.
 struct State {
   Role role = Role::kStandby;
@@ -83,6 +94,7 @@ struct State {
   EventTime ended;            // When it has ended the event, if it has.
   Term numbered_in = 0;       // The term whose numbers its own used last. A handover passes them on.
   Duration disk_age{};        // Its disk knows nothing of what it did before.
+  ApiProgress api;
 
   // Whether it could take over now, and lose no frame.
   [[nodiscard]] bool ready() const { return role == Role::kStandby && flaw == Flaw::kNone; }

@@ -69,6 +69,16 @@ std::optional<std::string> why_no_failover(Instant now, const State& own, std::s
   return fmt::format("the standby at {} does not answer; start it", partners.front().address.to_string());
 }
 
+Instant went_on_at(const EndWatch& end, std::span<const Partner> partners, const Registrar& registrar) {
+  if (end.is_in_etcd() || end.was_missed() || end.is_in_doubt()) return kLongAgo;
+  Instant latest = registrar.asked();
+  for (const Partner& each : partners) {
+    if (each.state.role == Role::kActing && !each.state.wants_end && !each.state.is_ending)
+      latest = std::max(latest, each.answered - kSilence);
+  }
+  return latest;
+}
+
 }  // namespace
 
 Status describe(Instant now, const Election& election, std::span<const Partner> partners,
@@ -78,7 +88,8 @@ Status describe(Instant now, const Election& election, std::span<const Partner> 
                 .term = own.highest_term,
                 .copied = copier.shelf().copied(),
                 .no_failover = why_no_failover(now, own, partners, registrar),
-                .one_disk = election.clearance().alone()};
+                .one_disk = election.clearance().alone(),
+                .went_on_at = went_on_at(election.end(), partners, registrar)};
   if (!own.acts() && !own.ready()) status.not_ready = explain("this standby", own.flaw);
   if (own.ready() && match == Match::kSeeking)
     status.not_ready = "this standby is still matching its input to the published stream";
@@ -97,6 +108,7 @@ Status describe(Instant now, const Election& election, std::span<const Partner> 
     status.partners.push_back({partner.address, partner.alive(now)               ? in_a_word(partner.state)
                                                 : partner.has_other_version(now) ? "another version"
                                                                                  : "gone"});
+    status.partners_api.add(partner.state.api);
     if (!partner.alive(now)) continue;
     status.partner_acts = status.partner_acts || partner.state.acts();
     status.tied = status.tied || (partner.state.ready() && partner.state.match == Match::kTied);

@@ -38,6 +38,9 @@ struct Status {
   bool tied = false;               // A ready standby would go on with the very next frame.
   bool one_disk = false;           // It publishes without waiting for a partner's disk.
   bool input_on_one_disk = false;  // Some kept input has yet to be copied.
+  ApiProgress partners_api;
+  // What this server serves went on then, as etcd or the acting partner said. No earlier End will end it.
+  Instant went_on_at = kLongAgo;
 };
 
 [[nodiscard]] Status describe(Instant now, const Election& election, std::span<const Partner> partners,

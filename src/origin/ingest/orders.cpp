@@ -13,12 +13,9 @@ std::string carry_out(const std::string& order, Stage& stage) {
   std::string serial;
   std::string verb;
   std::string object;
-  std::int64_t set_at_ms = 0;
-  std::istringstream{order} >> serial >> verb >> object >> set_at_ms;
-  if (verb == "key" && !object.empty()) stage.set_key(object);
-  // A server that hears of a new key late may have admitted an encoder by the old one meanwhile.
-  if (const auto late = stage.publisher(); late && set_at_ms != 0 && late->began_at_ms > set_at_ms)
-    stage.drop(late->id);
+  std::int64_t old_held_at_us = 0;
+  std::istringstream{order} >> serial >> verb >> object >> old_held_at_us;
+  if (verb == "key" && !object.empty()) stage.set_key(object, Instant{old_held_at_us * 1us});
   if (verb == "drop") stage.drop(object);
   const auto publisher = stage.publisher();
   if (!publisher) return serial;

@@ -92,8 +92,11 @@ void serve(Fd caller, const std::string& who, const Tls& tls, Stage& stage, Stra
     return session.refuse("Wrong stream key.");
   }
   stage.wait_while_faltering();
-  auto turn = stage.claim(who, [&] { session.hang_up(); });
-  if (!turn) return session.refuse("Another encoder is already publishing.");
+  auto turn = stage.claim(
+      who, [&] { session.hang_up(); }, key);
+  if (!turn)
+    return session.refuse(stage.is_key(*key) ? "Another encoder is already publishing."
+                                             : "Wrong stream key.");
   session.accept();
   const Result<> outcome = publish(session, who, *turn, stage.plan());
   turn.reset();

@@ -2,6 +2,7 @@
 #include <srt/access_control.h>
 #include <srt/srt.h>
 
+#include <deque>
 #include <map>
 #include <thread>
 
@@ -39,10 +40,23 @@ struct Door {
     return (!stream_id.empty() && id == stream_id ? invited : strangers).take(host_now(), {caller.ip});
   }
 
+  // The stream key, which may change before that handshake has been accepted.
+  std::string key_for(SRTSOCKET socket) {
+    constexpr std::size_t kMostHandshakes = 1024;
+    const std::lock_guard lock{mutex};
+    const auto known = std::ranges::find(handshakes, socket, &Handshake::first);
+    if (known != handshakes.end()) return known->second;
+    if (handshakes.size() == kMostHandshakes) handshakes.pop_front();
+    return handshakes.emplace_back(socket, stage.key()).second;
+  }
+
+  using Handshake = std::pair<SRTSOCKET, std::string>;
+
   Stage& stage;
   HandshakeFilter filter;
   const std::string stream_id;
   std::mutex mutex;
+  std::deque<Handshake> handshakes;
   FairRate strangers{kCallsPerSecond, 2s};
   FairRate invited{kCallsPerSecond, 2s};
 };
@@ -59,7 +73,7 @@ int screen_caller(void* context, SRTSOCKET socket, int, const sockaddr* caller, 
   Door& door = *static_cast<Door*>(context);
   const bool heard = door.hears(to_address(caller), stream_id);
   if (!heard) door.filter.mute(to_address(caller), stream_id == door.stream_id);
-  if (heard && !door.stage.turns_away(describe(caller)) && set_passphrase(socket, door.stage.key())) {
+  if (heard && !door.stage.turns_away(describe(caller)) && set_passphrase(socket, door.key_for(socket))) {
     // With timed delivery off, libsrt only keeps these two for us.
     const auto latency_ms = static_cast<int>(wishes_of_caller().latency / 1ms);
     const int drop_delay = wishes_of_caller().dropping ? 0 : -1;
@@ -236,15 +250,16 @@ void pass_on(SRTSOCKET socket, const Address& encoder, const std::string& who, S
     tell(fmt::format("lost {} (it fell silent), and with it what it had not yet delivered", who));
 }
 
-void serve(SRTSOCKET socket, SocketAddress from, Stage& stage) {
+void serve(SRTSOCKET socket, SocketAddress from, Stage& stage, const std::optional<std::string>& key) {
   const std::string who = describe(&from.any);
   stage.wait_while_faltering();
-  if (const auto turn = stage.claim(who, [socket] { srt_close(socket); }))
+  if (const auto turn = stage.claim(
+          who, [socket] { srt_close(socket); }, key))
     pass_on(socket, to_address(from), who, *turn);
   srt_close(socket);
 }
 
-[[noreturn]] void accept_encoders(SRTSOCKET listening, Stage& stage) {
+[[noreturn]] void accept_encoders(SRTSOCKET listening, Door& door) {
   for (;;) {
     SocketAddress from{};
     int size = sizeof from;
@@ -254,7 +269,7 @@ void serve(SRTSOCKET socket, SocketAddress from, Stage& stage) {
       tell_refusal(describe(&from.any), *flaw);
       srt_close(socket);
     } else {
-      std::thread{serve, socket, from, std::ref(stage)}.detach();
+      std::thread{serve, socket, from, std::ref(door.stage), door.key_for(socket)}.detach();
     }
   }
 }
@@ -273,15 +288,16 @@ bool configure(SRTSOCKET port, const std::string& passphrase) {
 std::string call_once(const SrtCall& call, Stage& stage) {
   const SRTSOCKET socket = srt_create_socket();
   const SocketAddress to = to_socket_address(call.encoder, call.encoder.is_v4());
+  const auto key = call.passphrase.empty() ? std::optional{stage.key()} : std::nullopt;
   const bool connected =
-      configure(socket, call.passphrase.empty() ? stage.key() : call.passphrase) &&
+      configure(socket, key.value_or(call.passphrase)) &&
       srt_setsockflag(socket, SRTO_STREAMID, call.stream_id.data(),
                       static_cast<int>(call.stream_id.size())) == 0 &&
       srt_setsockflag(socket, SRTO_RCVLATENCY, &call.latency_ms, sizeof call.latency_ms) == 0 &&
       srt_connect(socket, &to.any, sizeof to) != SRT_ERROR;
   std::string why{connected ? flaw_of(socket).value_or("")
                             : srt_rejectreason_str(srt_getrejectreason(socket))};
-  why.empty() ? serve(socket, to, stage) : void(srt_close(socket));
+  why.empty() ? serve(socket, to, stage, key) : void(srt_close(socket));
   return why;
 }
 
@@ -325,7 +341,7 @@ Result<Listener> listen_srt(const Address& address, std::string stream_id, Stage
   }
   return [ports, door] {
     std::vector<std::jthread> threads;
-    for (const SRTSOCKET port : ports) threads.emplace_back(accept_encoders, port, std::ref(door->stage));
+    for (const SRTSOCKET port : ports) threads.emplace_back(accept_encoders, port, std::ref(*door));
     for (;; std::this_thread::sleep_for(250ms)) door->filter.unmute_the_due();
   };
 }

@@ -114,7 +114,8 @@ void Stage::wait_while_faltering() {
     freed_.wait_for(lock, 20ms);
 }
 
-std::unique_ptr<Stage::Turn> Stage::claim(const std::string& who, std::function<void()> hang_up) {
+std::unique_ptr<Stage::Turn> Stage::claim(const std::string& who, std::function<void()> hang_up,
+                                          const std::optional<std::string>& key) {
   std::unique_lock lock{mutex_};
   // If it is we who were paused, the publisher's thread is about to find what has come meanwhile.
   if (turn_ != nullptr && turn_->silent()) freed_.wait_for(lock, kTimeToWake);
@@ -126,7 +127,12 @@ std::unique_ptr<Stage::Turn> Stage::claim(const std::string& who, std::function<
     tell_refusal(who, kTaken);
     return nullptr;
   }
+  if (key && key != key_) {
+    tell_refusal(who, "the stream key has just changed");
+    return nullptr;
+  }
   auto turn = std::make_unique<Turn>(*this, who, std::move(hang_up));
+  if (key) turn->showed_key_at_ = host_now();
   turn_ = turn.get();
   return turn;
 }
@@ -141,21 +147,28 @@ bool Stage::turns_away(const std::string& who) {
 std::optional<Stage::Publisher> Stage::publisher() {
   const std::lock_guard lock{mutex_};
   if (turn_ == nullptr) return std::nullopt;
-  return Publisher{turn_->id_, turn_->who_, turn_->hang_up_ != nullptr, turn_->began_at_ms_};
+  return Publisher{turn_->id_, turn_->who_, turn_->hang_up_ != nullptr};
 }
 
 void Stage::drop(const std::string& id) {
   std::unique_lock lock{mutex_};
-  const auto has_left = [&] { return turn_ == nullptr || turn_->id_ != id; };
-  if (has_left() || !turn_->hang_up_) return;
+  if (turn_ == nullptr || turn_->id_ != id || !turn_->hang_up_) return;
   tell(fmt::format("the organizer has dropped {}", turn_->who_));
-  turn_->hang_up_();
-  freed_.wait_for(lock, 1s, has_left);
+  hang_up(lock);
 }
 
-void Stage::set_key(std::string key) {
-  const std::lock_guard lock{mutex_};
+void Stage::set_key(std::string key, Instant old_held_at) {
+  std::unique_lock lock{mutex_};
+  if (key == key_) return;
   key_ = std::move(key);
+  if (turn_ == nullptr || turn_->showed_key_at_ <= old_held_at) return;
+  tell_refusal(turn_->who_, "its stream key has been replaced, perhaps before it connected");
+  hang_up(lock);
+}
+
+void Stage::hang_up(std::unique_lock<std::mutex>& lock) {
+  turn_->hang_up_();
+  freed_.wait_for(lock, 1s, [this, id = turn_->id_] { return turn_ == nullptr || turn_->id_ != id; });
 }
 
 std::string Stage::key() {

@@ -47,7 +47,6 @@ class Stage {
     std::string id;  // Of its turn. No other has it, in this process or a later one.
     std::string who;
     bool has_connection = false;
-    std::int64_t began_at_ms = 0;  // Unix time.
   };
 
   // The right to write, for as long as it lives.
@@ -81,7 +80,7 @@ class Stage {
 
     Stage& stage_;
     const std::string id_;
-    const std::int64_t began_at_ms_ = std::chrono::system_clock::now().time_since_epoch() / 1ms;
+    Instant showed_key_at_ = kLongAgo;  // So it stays for one that needs none.
     std::string who_;
     std::function<void()> hang_up_;
     std::atomic<Instant> heard_;  // kNever during a write.
@@ -100,8 +99,10 @@ class Stage {
 
   [[nodiscard]] const InputPlan& plan() const { return plan_; }
   // Null, and a refusal is told, while another publisher is on. Another thread may call `hang_up`, which
-  // must make the turn end soon. It is null for a publisher without a connection.
-  [[nodiscard]] std::unique_ptr<Turn> claim(const std::string& who, std::function<void()> hang_up);
+  // must make the turn end soon. It is null for a publisher without a connection. `key` is the stream key
+  // that it has shown, if it needs one. It is refused if that has been replaced since.
+  [[nodiscard]] std::unique_ptr<Turn> claim(const std::string& who, std::function<void()> hang_up,
+                                            const std::optional<std::string>& key = {});
   // Before claim(), for a caller that will not try again: waits until a faltering publisher speaks, has left
   // or must yield.
   void wait_while_faltering();
@@ -111,12 +112,15 @@ class Stage {
   // Hangs up on that publisher, if it is still on, and gives it a moment to leave.
   void drop(const std::string& id);
 
-  // The stream key is asked of each new connection, so a change does not touch the publisher.
-  void set_key(std::string key);
+  // The stream key is asked of each new connection, so a change spares the publisher. But one that came after
+  // `old_held_at`, on this host's clock, may have shown a key that was replaced already, and is dropped.
+  void set_key(std::string key, Instant old_held_at = kNever);
   [[nodiscard]] std::string key();
   [[nodiscard]] bool is_key(const std::string& shown);
 
  private:
+  void hang_up(std::unique_lock<std::mutex>& lock);
+
   const InputPlan plan_;
   std::mutex mutex_;
   std::string key_;

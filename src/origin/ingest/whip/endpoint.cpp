@@ -71,8 +71,8 @@ class Endpoint {
     constexpr std::string_view kScheme = "Bearer ";
     const std::string who = "WHIP from " + request.from.to_string();
     const std::string& shown = request.authorization;
-    if (strncasecmp(shown.c_str(), kScheme.data(), kScheme.size()) != 0 ||
-        !stage_.is_key(shown.substr(kScheme.size())))
+    const std::string key = shown.substr(std::min(kScheme.size(), shown.size()));
+    if (strncasecmp(shown.c_str(), kScheme.data(), kScheme.size()) != 0 || !stage_.is_key(key))
       return refusal(401, who, "wrong stream key");
     if (request.body_is_too_large) return refusal(413, who, "its offer is over 32 kB");
     const Result<whip::Offer> offer = whip::parse_offer(request.body);
@@ -80,7 +80,9 @@ class Endpoint {
     auto remuxer = whip::Remuxer::start(offer->accepted("audio") != nullptr, stage_.plan());
     if (!remuxer) return refusal(500, who, remuxer.error());
     stage_.wait_while_faltering();
-    auto turn = stage_.claim(who, [this] { must_end_ = true; });
+    auto turn = stage_.claim(
+        who, [this] { must_end_ = true; }, key);
+    if (!turn && !stage_.is_key(key)) return {.status = 401, .body = "Wrong stream key.\n"};
     if (!turn) return {.status = 409, .body = "Another encoder is already publishing.\n"};
     // The turn is ours, so the last session is gone.
     must_end_ = false;
