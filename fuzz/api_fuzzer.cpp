@@ -12,6 +12,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   std::ignore = parse_page(text);
   std::ignore = parse_page(R"({"title":)" + text + "}");
   std::ignore = parse_page(R"({"starts_at":"2030-)" + text + R"("})");
+  std::ignore = parse_poster(text);
   std::ignore = parse_stream_key(R"({"key":)" + text + "}");
   std::ignore = parse_drained(R"({"drained":)" + text + "}");
   std::ignore = parse_term(R"({"term":)" + text + "}");

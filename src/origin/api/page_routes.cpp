@@ -44,9 +44,9 @@ Reply get_poster(const Call& call) {
 }
 
 Reply set_poster(const Call& call) {
-  const auto poster = make_poster(call.request.body);
-  if (!poster) return refuse(415, "not_a_picture", "{}, as the body itself", poster.error());
-  return change_poster(call, *poster);
+  return parse_poster(call.request.body).map([&](const SharedPoster& poster) {
+    return change_poster(call, poster);
+  });
 }
 
 Reply delete_poster(const Call& call) { return change_poster(call, nullptr); }

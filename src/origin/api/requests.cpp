@@ -7,6 +7,8 @@
 #include <nlohmann/json.hpp>
 #include <regex>
 
+#include "base/crypto/crypto.h"
+
 namespace mixcast::api {
 namespace {
 
@@ -24,7 +26,9 @@ Outcome<json> parse_object(std::string_view body, const std::vector<std::string>
   if (body.size() > kMaxJsonBytes)
     return refuse(413, "too_large", "a JSON body has at most {} bytes", kMaxJsonBytes);
   json object = json::parse(body, nullptr, false);
-  if (!object.is_object()) return refuse(400, "invalid_json", "the body must be a JSON object, in UTF-8");
+  // The parser takes a NUL for the end.
+  if (!object.is_object() || body.find('\0') != std::string_view::npos)
+    return refuse(400, "invalid_json", "the body must be a JSON object, in UTF-8");
   for (const auto& member : object.items()) {
     if (std::ranges::count(members, member.key()) == 0)
       return refuse(400, "unknown_member", "'{}' is not known here. The members are: [{}]", member.key(),
@@ -50,8 +54,22 @@ bool is_plain(const std::string& text, std::size_t least, std::size_t most) {
 bool is_title(const std::string& text) {
   const auto begins_character = [](unsigned char byte) { return (byte & 0xc0) != 0x80; };
   const auto is_control = [](unsigned char byte) { return byte < ' ' || byte == 0x7f; };
+  static const std::regex wide_control{"\xc2[\x80-\x9f]|\u2028|\u2029"};  // C1, and the separators of lines.
   return std::cmp_less_equal(std::ranges::count_if(text, begins_character), kMaxTitleCharacters) &&
-         std::ranges::none_of(text, is_control);
+         std::ranges::none_of(text, is_control) && !std::regex_search(text, wide_control);
+}
+
+// By the parts that its format begins and ends with. Nothing is decoded.
+bool is_whole(const Poster& poster) {
+  const auto has_in_order = [&](std::initializer_list<std::string_view> parts) {
+    std::size_t at = 0;
+    for (const std::string_view part : parts) at = poster.bytes.find(part, at);
+    return at != std::string::npos;
+  };
+  if (poster.type == "image/jpeg") return has_in_order({"\xff\xdb", "\xff\xda", "\xff\xd9"});
+  if (poster.type == "image/png") return has_in_order({"\r\n\x1a\n", "IHDR", "IDAT", "IEND"});
+  return has_in_order({"RIFF", "VP8"}) &&
+         Reader{bytes_of(poster.bytes).subspan(4)}.u32() <= poster.bytes.size() - 8;
 }
 
 }  // namespace
@@ -103,6 +121,14 @@ Outcome<Values> parse_page(std::string_view body) {
     }
     return values;
   });
+}
+
+Outcome<SharedPoster> parse_poster(std::string_view body) {
+  const auto poster = make_poster(std::string{body});
+  if (!poster) return refuse(415, "not_a_picture", "{}, as the body itself", poster.error());
+  if (!is_whole(**poster))
+    return refuse(415, "not_a_picture", "this {} is cut short or damaged", (*poster)->type);
+  return *poster;
 }
 
 Outcome<std::string> parse_stream_key(std::string_view body) {
