@@ -11,9 +11,11 @@ namespace {
 
 using Json = nlohmann::json;
 
-// It has no "streams" for a pipe, which cannot be read twice, or for a file that FFmpeg will refuse.
+constexpr const char* kWhatIsSent =
+    "only its first video and its audio are sent. Cues and subtitles pass by SRT, UDP or stdin";
+
+// It has no "streams" for a file that FFmpeg will refuse.
 Json probe(const std::string& path) {
-  if (std::error_code ignored; !std::filesystem::is_regular_file(path, ignored)) return {};
   Pipe answer = Pipe::open();
   Command command{
       .words = split(
@@ -59,8 +61,7 @@ class Selector {
     if (has_video_ && !copies_video_) selection.lead = 2s;
     if (!left_out_.empty()) {
       selection.news.push_back(
-          fmt::format("left out the file's track(s) {}: only its first video and its audio are sent",
-                      fmt::join(left_out_, ", ")));
+          fmt::format("left out the file's track(s) {}: {}", fmt::join(left_out_, ", "), kWhatIsSent));
     }
     if (!converted_.empty()) {
       selection.news.push_back(
@@ -118,8 +119,14 @@ class Selector {
 }  // namespace
 
 TrackSelection select_tracks(const std::string& path) {
+  const Words as_they_come = split("-map 0:v:0? -map 0:a? -c copy");
+  // A pipe cannot be read twice.
+  if (std::error_code ignored; std::filesystem::is_other(path, ignored)) {
+    return {.output_options = as_they_come,
+            .news = {fmt::format("a pipe's tracks cannot be listed: {}", kWhatIsSent)}};
+  }
   const Json file = probe(path);
-  if (!file.contains("streams")) return {.output_options = split("-map 0:v:0? -map 0:a? -c copy")};
+  if (!file.contains("streams")) return {.output_options = as_they_come};
   Selector selector{file};
   for (const Json& track : file["streams"]) selector.add(track);
   return selector.finish();
