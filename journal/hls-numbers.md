@@ -39,3 +39,22 @@ the relay writes silent AAC frames in the track's own format. With a gap of 6 s 
 RTMP has no list of tracks, so audio that began 11 s late added one, and Chromium stopped for good in spite of the discontinuity. Now HLS lists an AAC track for every
 stream by RTMP from its start, and fills it with silence (`AudioSlot`). Chromium then showed 28 pictures a second, against none (one run each).
 Declaring that track at the origin would have made every show without audio amber, and put an empty track into its recording.
+
+## Chunks that a server has missed
+
+A playlist's numbers are consecutive, so a relay listed a placeholder for each missed chunk, and served the PAT and PMT under its name. That broke the promise that
+every chunk is the encoder's stream from a keyframe on. Placeholders also counted towards the three chunks that Chromium needs, and towards a rung's `BANDWIDTH`.
+
+A mock server with chunks of 1 s missed two, or nine. The table has the seconds for which each player stood still in 30 s, and the packets that FFmpeg 5.1 read.
+Each cell is one run, on a busy machine, with Chromium 156 and hls.js 1.7.5.
+
+| Design | Chromium | hls.js | FFmpeg |
+| --- | --- | --- | --- |
+| `EXT-X-GAP`, with the tables as its media | 0.8; 7.6 | 0; 3.6 | all |
+| **`EXT-X-GAP`, and 404** | 0.8; 7.5 | 0; 3.4 | all |
+| `EXT-X-GAP`, and 204 | 2.6; 7.6 | 0; 3.8 | all; 180 fewer |
+| No gap: a new playlist once it has three chunks | 2.8; 8.5 | 0.6; 4.7 | all |
+| The same, once it lasts three target durations, as RFC 8216 asks | 4.8; 12.5 | 0.6; 7.4 | all |
+
+We had assumed that Chromium ignores the tag and fails at a 404. It never asked for a gap. Only FFmpeg did, and it went on with the next chunk.
+Numbering the next chunk as the first missed one was not built, since that relay would never agree with the others again.
