@@ -1,14 +1,32 @@
 #include "origin/status/distribution.h"
 
 #include <climits>
+#include <cmath>
 #include <numeric>
 
 namespace mixcast {
 namespace {
 
+constexpr std::array kCounts{&RungCensus::viewers, &RungCensus::carriers, &RungCensus::lacking, &RungCensus::climbing};
+
 double base_kbps(const Distribution& distribution) {
   const Level& level = distribution.level;
   return (level.rungs.empty() ? distribution.input : level[level.base()].rate).to_kbps();
+}
+
+RungCensus sampled(const Distribution& distribution, std::size_t index) {
+  const auto in = [&](const AudienceSummary& mesh) {
+    return index < mesh.ladder.rungs.size() ? mesh.ladder.rungs[index] : RungCensus{};
+  };
+  // The audience's census is only the origin's mesh, where relays count as viewers of the highest rung.
+  RungCensus all = in(distribution.audience);
+  for (const tracking::EdgeReport& edge : distribution.edges) {
+    for (const auto count :
+         kCounts)
+      all.*count = static_cast<int>(std::min<double>(1.0 * all.*count + in(edge.audience).*count, INT_MAX));
+  }
+  if (index == 0) all.viewers = std::max(all.viewers - distribution.audience.relays, 0);
+  return all;
 }
 
 }  // namespace
@@ -17,18 +35,13 @@ int room_of(const tracking::EdgeReport& edge) {
   return std::accumulate(edge.rooms.begin(), edge.rooms.end(), 0);
 }
 
+// Trackers take the reports of only a few viewers at each address, so their census is a sample.
 RungCensus Distribution::census(std::size_t index) const {
-  const auto in = [&](const AudienceSummary& mesh) {
-    return index < mesh.ladder.rungs.size() ? mesh.ladder.rungs[index] : RungCensus{};
-  };
-  // The audience's census is only the origin's mesh, where relays count as viewers of the highest rung.
-  RungCensus all = in(audience);
-  for (const tracking::EdgeReport& edge : edges) {
-    for (const auto count :
-         {&RungCensus::viewers, &RungCensus::carriers, &RungCensus::lacking, &RungCensus::climbing})
-      all.*count = static_cast<int>(std::min<double>(1.0 * all.*count + in(edge.audience).*count, INT_MAX));
-  }
-  if (index == 0) all.viewers = std::max(all.viewers - audience.relays, 0);
+  double sample = 0;
+  for (std::size_t i = 0; i < level.rungs.size(); ++i) sample += sampled(*this, i).viewers;
+  const double scale = std::max((1.0 * audience.viewers - audience.shed) / std::max(sample, 1.0), 1.0);
+  RungCensus all = sampled(*this, index);
+  for (const auto count : kCounts) all.*count = static_cast<int>(std::min<double>(std::round(all.*count * scale), INT_MAX));
   return all;
 }
 
@@ -39,8 +52,9 @@ Rate Distribution::from_servers() const {
 }
 
 Rate Distribution::watched() const {
+  const double in_mesh = std::max<double>(audience.receiving, audience.viewers * audience.playing_share);
   const double at_base =
-      1.0 * origin_http_viewers + audience.http_viewers + (level.rungs.empty() ? audience.receiving : 0);
+      1.0 * origin_http_viewers + audience.http_viewers + (level.rungs.empty() ? in_mesh : 0);
   double kbps = at_base * base_kbps(*this);
   for (std::size_t i = 0; i < level.rungs.size(); ++i)
     kbps += census(i).viewers * level.rungs[i].rate.to_kbps();

@@ -68,7 +68,7 @@ Vitals tracker_vitals(const Tracker& tracker, const AudienceSummary& all) {
        {"audience_http_viewers", "Viewers outside the mesh, by HTTP.", all.http_viewers},
        {"audience_viewers", "Viewers known to the tracker.", all.viewers},
        {"audience_browser_viewers", "Viewers that run in a browser.", stats.browsers},
-       {"audience_receiving_viewers", "Viewers that have the stream.", all.receiving},
+       {"audience_receiving_viewers", "Viewers that have the stream, at most 8 of one address.", all.receiving},
        {"audience_playing_ratio", "The share of viewers that have a picture.", all.playing_share},
        {"audience_relays", "Relays known to the tracker.", all.relays},
        {"audience_waiting_viewers", "Viewers that wait for a place, since upload is short.", all.shed},
