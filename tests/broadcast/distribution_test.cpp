@@ -15,7 +15,8 @@ TEST(Distribution, ViewersBehindOneAddressAllCountInTheirRungs) {
 }
 
 TEST(Distribution, ViewersBehindOneAddressAllCountWithoutALadder) {
-  const Distribution seen{.audience = {.viewers = 40, .receiving = 8, .playing_share = 0.5}, .input = Rate::kbps(1000)};
+  const Distribution seen{.audience = {.viewers = 40, .receiving = 8, .playing_share = 0.5},
+                          .input = Rate::kbps(1000)};
   EXPECT_EQ(seen.watched(), Rate::kbps(20'000));
 }
 

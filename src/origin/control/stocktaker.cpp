@@ -16,8 +16,10 @@ std::int64_t kbps(Rate rate) { return rate.bits_per_second / 1000; }
 
 std::vector<Metric> metrics_of(const Conditions& now) {
   return {
-      {"upload_supply_bytes_per_second", "What the origin, relays and viewers could send. At most 8 of one address count.", now.supply()},
-      {"upload_need_bytes_per_second", "What the audience needs, with slack. At most 8 of one address count.", now.need()},
+      {"upload_supply_bytes_per_second",
+       "What the origin, relays and viewers could send. At most 8 of one address count.", now.supply()},
+      {"upload_need_bytes_per_second", "What the audience needs, with slack. At most 8 of one address count.",
+       now.need()},
       {"upload_shortfall_bytes_per_second", "The relays that would let in all who wait.", now.shortfall()},
       {"reached_from_outside", "1 if viewers have come in from outside, and not fallen silent.",
        now.door.state == DoorState::kReached},

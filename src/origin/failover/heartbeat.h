@@ -15,7 +15,7 @@ enum class Role : std::uint8_t {
   kEnded,    // It has ended the event.
 };
 
-// How a standby's input relates to the published stream (docs/joining.md).
+// How a standby's input relates to the published stream (docs/spec/joining.md).
 enum class Match : std::uint8_t {
   kNone,     // A takeover would go on at a keyframe.
   kSeeking,  // The two have not run side by side for long enough to tell.

@@ -7,7 +7,8 @@
 namespace mixcast {
 namespace {
 
-constexpr std::array kCounts{&RungCensus::viewers, &RungCensus::carriers, &RungCensus::lacking, &RungCensus::climbing};
+constexpr std::array kCounts{&RungCensus::viewers, &RungCensus::carriers, &RungCensus::lacking,
+                             &RungCensus::climbing};
 
 double base_kbps(const Distribution& distribution) {
   const Level& level = distribution.level;
@@ -21,8 +22,7 @@ RungCensus sampled(const Distribution& distribution, std::size_t index) {
   // The audience's census is only the origin's mesh, where relays count as viewers of the highest rung.
   RungCensus all = in(distribution.audience);
   for (const tracking::EdgeReport& edge : distribution.edges) {
-    for (const auto count :
-         kCounts)
+    for (const auto count : kCounts)
       all.*count = static_cast<int>(std::min<double>(1.0 * all.*count + in(edge.audience).*count, INT_MAX));
   }
   if (index == 0) all.viewers = std::max(all.viewers - distribution.audience.relays, 0);
@@ -41,7 +41,8 @@ RungCensus Distribution::census(std::size_t index) const {
   for (std::size_t i = 0; i < level.rungs.size(); ++i) sample += sampled(*this, i).viewers;
   const double scale = std::max((1.0 * audience.viewers - audience.shed) / std::max(sample, 1.0), 1.0);
   RungCensus all = sampled(*this, index);
-  for (const auto count : kCounts) all.*count = static_cast<int>(std::min<double>(std::round(all.*count * scale), INT_MAX));
+  for (const auto count : kCounts)
+    all.*count = static_cast<int>(std::min<double>(std::round(all.*count * scale), INT_MAX));
   return all;
 }
 
