@@ -68,3 +68,11 @@ so does [a cut between keyframes](hls-numbers.md). But row 5 showed a worse faul
 Chunks now grow to half the target once keyframes have come sooner for five target durations.
 
 A playlist of fewer than three chunks is no longer served.
+
+## Losses and wrong ages that remain in the input
+
+| Limit | Why it has no fix |
+| --- | --- |
+| The last packets of an SRT stream are lost without a message | [SRT's goodbye does not say how many were sent](bugs/srt-tail-unnamed.md). |
+| A stop loses a long backlog, and logs that | [A stop is promised within 2 s](bugs/end-dropped-unread-input.md). End waits. |
+| Video that queued inside the encoder, or before a gateway, passes for live | It arrives on a clear line, with the same bytes at the same times as [from an encoder whose clock is slow](bugs/source-falls-behind.md). |
