@@ -19,8 +19,8 @@ One server worked at the first try, and so did the edges. Both servers exported 
 | The transcoded rungs came and went on three shared cores, and their export failed. | The guide warns of both. |
 | "over: One disk", and "another version is exported in place of these". | Both messages are reworded. |
 | The table of alerts had Prometheus's names, but none of the badges that an organizer sees. | One table has both. |
-| **Bug:** `export --site` succeeded, but one chunk of each transcoded rung could not be decoded (55 broken frames in 360p). | Found with `ffmpeg -f null` on each chunk. |
-| **Bug:** with 36 viewers behind one address, the rungs counted 16, and *Against a CDN* said 87%. On 36 addresses it said 33%. | Only eight viewers of an address enter the census. |
+| **Bug:** `export --site` succeeded, but one chunk of each transcoded rung could not be decoded (55 broken frames in 360p). | The rung had resumed in mid-GOP. Another rung stands in for it now (68e59a6a). |
+| **Bug:** with 36 viewers behind one address, the rungs counted 16, and *Against a CDN* said 87%. On 36 addresses it said 33%. | Only eight viewers of an address enter the census. The counts are now scaled to the audience (48a859dc). |
 
 **The second run** followed the rewritten guides, at 470349ee: the etcd settings as printed, FFmpeg as the copier, the page on Caddy, and HTTPS edges on port 443.
 Rewind, a failover, a page opened while the first server was dead, and a switchover all worked.

@@ -55,3 +55,20 @@ A server that restarts after an End begins the next event. Its partner had three
 | Any later event | A mere restart ended the replay, and took the ended server out of "ended" (2 of 6 random days). |
 | Only an event that the API began | The next match ran without a standby, and edges offered the last match's past (2 of 2). |
 | An event that the API began, or that is on air | Kept. `product.api_standby` tests both ways. |
+
+## How long the calls took
+
+Medians, with the worst in brackets, from `tests/product/run build bench/api_timing.mjs`: real processes on loopback, on three cores of a 32-core VM at a load of about 80.
+Times under 0.1 s are of 100 calls, but those of a drop and a drain are of five or ten, as are the longer times.
+
+| | One server | A pair |
+| --- | --- | --- |
+| A GET, or dropping an encoder | 1 to 9 ms (46) | 1 to 8 ms (33) |
+| Changing the page, the key, an edge or a webhook | 8 to 14 ms (115) | 15 to 20 ms (56) |
+| Setting a poster of 300 kB | 17 ms (57) | 64 ms (132) |
+| End | 0.3 s (0.4) | 0.6 s (0.7) |
+| Begin | 0.4 s | 0.4 s |
+| Begin just after an End, which first leaves viewers their playback delay | 6.0 s | 3.6 s with `--delay-ms 3000` |
+| Handover | | 0.8 s (0.9) |
+| Until an edge has the title; the poster | 1.5 s (1.7); 3.5 s (4.2) | 1.4 s (1.5); 3.3 s (3.4) |
+| Until a drained edge is idle; is back | 2.3 s (2.4); 2.2 s (2.2) | 2.4 s (2.5); 2.1 s (2.2) |
