@@ -45,3 +45,9 @@ In the failed run the archive had a birth every 33 ms, while the origin had publ
 A `page_ladder_stream` that ran in the same seconds climbed back too late. It had no log, and did not fail again.
 
 In 1 of 17 runs, `watch_page` waited in vain for a call to cross two trackers. The origin had introduced the two browsers first. The story now keeps the second browser from the origin until the call has crossed.
+
+## A keyframe that the HTTP stream lost at a failover
+
+`page_ladder_faults` allows a failover 3 s, and it usually costs 0.5 to 1.5 s. In 2 of 17 runs, the page on the HTTP stream lost exactly one keyframe interval more than the page in the mesh.
+Its log showed the new origin's pieces without their keyframe. An edge puts segments in order, but after a jump in the numbers it took whichever it had verified first, and a keyframe is the slowest.
+Now anything but a keyframe waits 200 to 600 ms after a jump. The loss came in none of 19 runs. The price is that an exact splice reaches the HTTP stream 200 ms later, which the page's buffer hides.

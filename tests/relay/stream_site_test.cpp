@@ -135,6 +135,21 @@ TEST_F(HttpStream, PutsSegmentsInOrderAndGivesUpOneThatStaysAway) {
   EXPECT_THAT(client->segments, ElementsAre(10, 11, 12, 14, 15, 16));
 }
 
+TEST_F(HttpStream, ANewOriginsKeyframeIsSentThoughSmallerSegmentsOvertakeIt) {
+  const auto client = open();
+  add({10, 11});
+  wait(800ms);
+  add({1021, 1022, 1023, 1024, 1020});
+  EXPECT_THAT(client->segments, ElementsAre(10, 11, 1020, 1021, 1022, 1023, 1024));
+}
+
+TEST_F(HttpStream, ANewOriginThatGoesOnBetweenKeyframesIsPutInOrderWithin200Ms) {
+  const auto client = open();
+  add({10, 11, 1023, 1022});
+  wait(200ms);
+  EXPECT_THAT(client->segments, ElementsAre(10, 11, 1022, 1023));
+}
+
 TEST_F(HttpStream, RefusesBeyondItsBandwidthNamesOtherEdgesAndServesThoseItHas) {
   site_.set_bandwidth(Rate::kbps(2500));
   add({10});

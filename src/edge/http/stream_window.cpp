@@ -9,6 +9,10 @@ namespace {
 constexpr Duration kPatience = 1500ms;
 // More numbers than this are a jump at the origin, and no loss.
 constexpr SegmentId kLongestGap = 256;
+// Nothing tells which number is the first after a jump, and a new origin's first segments come in a burst.
+// So one that is no keyframe waits for as much video as may be missing before it, within these bounds.
+constexpr Duration kLeastJumpPatience = 200ms;
+constexpr Duration kMostJumpPatience = 600ms;
 // A joiner must have played it before it is too old.
 constexpr Duration kOldestStart = 3500ms;
 
@@ -66,7 +70,10 @@ const Window::Entry* Window::find_keyframe(SegmentId id) const {
 bool Window::is_due(Instant now, SegmentId serial, const Entry& entry) const {
   if (!last_serial_ || entry.body->resumes() || now - entry.added >= kPatience) return true;
   const SegmentId gap = serial - *last_serial_ - 1;
-  return gap == 0 || gap > kLongestGap;
+  if (gap <= kLongestGap) return gap == 0;
+  if (entry.keyframe || entry.body->header().size == 0 || released_.empty()) return true;
+  const Duration missing = entry.born - released_.back().born;
+  return now - entry.added >= std::clamp(missing, kLeastJumpPatience, kMostJumpPatience);
 }
 
 }  // namespace mixcast::stream
