@@ -35,3 +35,15 @@ Five more runs that also recorded the copier's output lost nothing, so that is n
 | Guides in `docs/`, mechanisms in `docs/spec/` (chosen) | An organizer reads three pages in a row, and meets only thresholds that can be acted on. | The total hardly shrinks. |
 
 Figures of older code left the manual. Those that no entry had are in [scale](scale.md) and [the curve of spares](spares-curve.md).
+
+## Native viewers at edges
+
+The guide to sizing needed the servers' share for native viewers at edges, which nobody had measured. This is `finals.toml` with 2,000 viewers and two edges,
+simulated with seed 9401 at 11a6cebe. Every promise held in both runs.
+
+| `edges.upload_kbps_per_viewer` | Servers' share | Decode p50 / p99 | Bad minutes |
+| --- | --- | --- | --- |
+| 20 | 0.77% | 319 / 472 ms | 0% |
+| 100 | 2.96% | 286 / 458 ms | 8.8%, all stalls |
+
+The guide uses the first. The larger edges did worse, and the cause was not traced. No viewer lost more than 0.5 s there, and one seed cannot tell chance from cause.
