@@ -78,7 +78,7 @@ CLI::App& add_sim(CLI::App& app, Arguments& arguments, SimOptions& options) {
       ->check(CLI::IsMember(std::vector<std::string>(kRuleNames.begin(), kRuleNames.end())))
       ->each(switch_off);
   // Replaces the usual 5%. On the finals 10% took 3 ms more off the decode p99, for 4.4 points of overhead,
-  // so it is not used. Give it only to measure that again (simulated: docs/spec/spares.md,
+  // so it is not used. Give it only to measure that again (simulated: journal/spares-curve.md,
   // journal/surplus.md).
   sim.add_option_function<double>(
          "--spares", [](double percent) { spare_share = percent / 100; },
