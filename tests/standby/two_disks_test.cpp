@@ -196,6 +196,21 @@ TEST(TwoDisks, OfThreeServersAnyOneMayFail) {
   }
 }
 
+TEST(TwoDisks, AnOldLeaveThatARollbackOfEtcdBringsBackMustBeWrittenAgain) {
+  standby::Clearance clearance;
+  const standby::State own{.role = standby::Role::kActing, .term = 1, .stored{.number = 9}};
+  const std::array partners{standby::Partner{address_of(kB)}};
+  const standby::Record current{.term = 1, .revision = 20};
+  clearance.begin_term(current, own, partners);
+  clearance.advance(kStart, own, current, partners);
+  standby::Record restored{.term = 1, .revision = 5, .alone_from = 10, .without = clearance.without()};
+  clearance.advance(kStart, own, restored, partners);
+  EXPECT_TRUE(clearance.asks_leave());
+  ++restored.revision;
+  clearance.advance(kStart, own, restored, partners);
+  EXPECT_TRUE(clearance.alone());
+}
+
 TEST(TwoDisks, AWriteFromBeforeEtcdWasWipedDoesNotTakeALeaveBack) {
   Show show;
   show.start(kA);

@@ -64,6 +64,8 @@ void Clearance::advance(Instant now, const State& own, const Record& record,
   for (; !recent_.empty() && now - recent_.front().first >= kPrompt; recent_.pop_front())
     due_ = recent_.front().second;
   for (std::size_t i = 0; Leave & leave : leaves_) {
+    // A rollback changes the revision too, and may bring back a leave that we have given up.
+    leave.asked_at = std::min(leave.asked_at, record.revision);
     // A write that gives up an earlier leave may still be on its way, but not once the revision has changed.
     if (leave.asked && record.term == own.term && (record.without & leave.server) != 0 &&
         record.alone_from == alone_from_)
