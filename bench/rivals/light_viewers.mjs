@@ -58,9 +58,11 @@ async function hlsGroup(show, ip) {
     const agent = new Agent({ keepAlive: true, rejectUnauthorized: false });
     const ask = (name) => new Promise((resolve, reject) => get(`https://${ip}:8888/live/${name}`, { agent }, resolve).on("error", reject));
     const read = async (name) => (await ask(name)).toArray();
-    const [audio, video] = (await read("index.m3u8")).join("").match(/\w+\.m3u8[^"\n]*/g);
-    // A viewer whose request fails gets no more, and so counts as not served.
-    Promise.allSettled([followParts(read, audio, () => {}), followParts(read, video, (more) => (seconds[viewer] += more))]);
+    const watch = async () => {
+      const [audio, video] = (await read("index.m3u8")).join("").match(/\w+\.m3u8[^"\n]*/g);
+      await Promise.all([followParts(read, audio, () => {}), followParts(read, video, (more) => (seconds[viewer] += more))]);
+    };
+    watch().catch(() => {}); // It gets no more, and so counts as not served.
     await sleep(20);
   }
   return async () => [...seconds];

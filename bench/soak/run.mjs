@@ -49,7 +49,7 @@ async function openEvent(show) {
   await succeeds(show.run("ip", "link set lo up".split(" ")));
   await succeeds(show.run("openssl", "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=edge -keyout key.pem -out chain.pem".split(" ")));
   const pair = new Pair(show);
-  pair.startEtcd();
+  pair.startEtcd("--auto-compaction-retention", "10m");
   await makeLadder(show, { seconds: 64, rungs: RUNGS });
   await recordPast(Object.assign(show, { data: "data0" }), `-stream_loop -1 -i ladder.ts -t ${PAST_S} ${COPY}`, PAST_S);
   cpSync(join(show.folder, "data0"), join(show.folder, "data1"), { recursive: true });
