@@ -1,4 +1,4 @@
-// [MINUTES=120] SAMPLES=FILE tests/product/run build bench/soak/run.mjs
+// [MINUTES=120] [REWIND_EVERY_S=70] SAMPLES=FILE tests/product/run build bench/soak/run.mjs
 //
 // An origin, its standby, etcd and two edges carry a small ladder with rewind. Native and browser-class viewers come and go,
 // and half of them crash. Every five minutes there is a handover, and the second edge is stopped or killed, and started again.
@@ -15,7 +15,7 @@ import { COPY, recordPast, RUNGS } from "../../tests/product/rewind.mjs";
 import { megabytesOf, statusOf } from "../figures.mjs";
 import { rewindAtOnce } from "../rewinders.mjs";
 
-const { MINUTES = 120, SAMPLES } = process.env;
+const { MINUTES = 120, REWIND_EVERY_S = 70, SAMPLES } = process.env;
 const PAST_S = 3 * 3600; // More than the caches of slices hold, so that they fill in the first quarter.
 isolate();
 
@@ -95,7 +95,7 @@ await Show.of(async (show) => {
     every(20, "native visit", (round) => visitNatively(show, newHome(), round % 2)),
     every(30, "browsers' visit", (round) => visitAsBrowsers(show, edges, Array.from({ length: 12 }, newHome), round % 2)),
     every(30, "status and HLS", () => askAround(show, event)),
-    every(70, "rewind", () => rewindAtOnce(show, `https://${edges[0].address}/`, 60, 10_000)),
+    every(REWIND_EVERY_S, "rewind", () => rewindAtOnce(show, `https://${edges[0].address}/`, 60, 10_000)),
     every(290, "handover", async () => void (await succeeds(show.mixcast("handover", "--key", "key", `${pair.hosts[(await pair.settled())[0].index]}:7700`)))),
     every(310, "edge restart", (round) => edges[1].program.stop(round % 2 ? "SIGKILL" : "SIGTERM").then(() => sleep(10_000)).then(edges[1].start)),
   ]);

@@ -89,11 +89,13 @@ Answer Store::fetch_into(http::ArrivingBody& body, const std::string& folder, co
 void Store::collect_slices(Instant now) {
   for (auto& [key, fetch] : fetches_) {
     if (!is_done(fetch.answer)) continue;
-    Answer answer = fetch.answer.get();
+    const Answer answer = fetch.answer.get();
     const Instant expires =
         answer.is_final ? kNever : now + (answer.kind == Kind::kFound ? kProvisionalFor : kRetryAfter);
-    entries_.emplace_front(
-        key, Entry{answer.kind, std::make_shared<const std::string>(std::move(answer.file)), expires});
+    // A copy, or the cache would wander among the fetching threads' heaps, and each would keep its peak
+    // (journal/soak.md).
+    entries_.emplace_front(key,
+                           Entry{answer.kind, std::make_shared<const std::string>(answer.file), expires});
     by_name_[key] = entries_.begin();
     bytes_ += cost_of(entries_.front().second);
     while (bytes_ > most_bytes_ && entries_.size() > 1) drop(std::prev(entries_.end()));
