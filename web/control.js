@@ -47,7 +47,7 @@ function showFigures(status, now) {
     "on-time": ifReported(`${(Math.floor(now.on_time * 1e4) / 100).toFixed(2)}%`),
     "on-time-note": status.delay_ms ? `played ${seconds(status.delay_ms)} behind live` : "each at its own delay",
     supply: now.need_kbps ? `${(now.supply_kbps / now.need_kbps).toFixed(1)} ×` : "–",
-    "supply-note": `${rate(now.supply_kbps)} for ${rate(now.need_kbps)}`,
+    "supply-note": `${rate(now.supply_kbps)} for ${rate(now.need_kbps)}, counting up to 8 viewers an address`,
     load: `${Math.round((100 * now.origin_kbps) / status.uplink_kbps)}%`,
     "load-note": `${rate(now.origin_kbps)} of ${rate(status.uplink_kbps)}`,
     net: ifReported(`${((100 * now.net_kbps) / Math.max(now.playing * now.stream_kbps, now.net_kbps, 1)).toFixed(1)}%`),
