@@ -18,6 +18,8 @@ class Remuxer {
   Result<Bytes> poll();
   // The rest, for which it waits a moment.
   [[nodiscard]] Bytes finish();
+  // After `finish`, the audio that FFmpeg still has is lost.
+  [[nodiscard]] bool is_converting() const { return converter_ && !converter_->has_ended(); }
 
  private:
   explicit Remuxer(const InputPlan& plan) : muxer_(plan.languages) {}

@@ -77,6 +77,8 @@ void Session::give_up(const std::string& why) {
 void Session::finish() {
   if (!has_failed_) pass_on(kNever);
   if (const Bytes rest = remuxer_.finish(); !rest.empty()) spool_.write(rest);
+  if (remuxer_.is_converting())
+    tell(fmt::format("lost the last audio of {}, since FFmpeg did not convert it in time", who_));
   if (const Bytes farewell = security_.close(); reply_ && !farewell.empty()) reply_(farewell);
 }
 

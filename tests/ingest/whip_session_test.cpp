@@ -1,0 +1,36 @@
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "origin/ingest/whip/session.h"
+#include "tests/support/scratch.h"
+
+namespace mixcast::ingest::whip {
+namespace {
+
+// The log of a session that ends at once, with this shell command in FFmpeg's place.
+std::string log_with(std::string_view converter) {
+  const testing::Scratch scratch;
+  const std::filesystem::path ffmpeg = scratch / "ffmpeg";
+  std::ofstream{ffmpeg} << "#!/bin/sh\nexec " << converter << '\n';
+  std::filesystem::permissions(ffmpeg, std::filesystem::perms::owner_all);
+  const std::string path = std::getenv("PATH");
+  setenv("PATH", (ffmpeg.parent_path().string() + ":" + path).c_str(), 1);
+  auto remuxer = Remuxer::start(true, {});
+  setenv("PATH", path.c_str(), 1);
+
+  ::testing::internal::CaptureStderr();
+  Stage stage;
+  const Offer offer{.sections = {{.kind = "video", .payload_type = 96}}};
+  Session{"a publisher", offer, std::move(remuxer.value()), stage.claim("a publisher", [] {})}.finish();
+  return ::testing::internal::GetCapturedStderr();
+}
+
+TEST(WhipSession, AudioThatIsNotConvertedAtTheEndIsLogged) {
+  const auto says_so = ::testing::HasSubstr("lost the last audio of a publisher");
+  EXPECT_THAT(log_with("sleep 30"), says_so);
+  EXPECT_THAT(log_with("sed d"), ::testing::Not(says_so));
+}
+
+}  // namespace
+}  // namespace mixcast::ingest::whip
