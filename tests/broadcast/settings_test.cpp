@@ -22,6 +22,14 @@ TEST(ApiSettings, AServerWithTheVideoCorrectsAPartnerThatHadNone) {
   EXPECT_EQ(merged_recording({.ended = {{1, 1}}}, {.event = 2, .ended = {{1, 0}}}), 1);
 }
 
+TEST(ApiSettings, TheNewerKeyOutlastsMoreChangesOfOtherValues) {
+  const Settings rekeyed{.revision = 1, .values = {{kStreamKey, "second"}}, .key_version = 1};
+  const Settings retitled{.revision = 2, .values = {{kTitle, "The final"}}};
+  const Values both{{kStreamKey, "second"}, {kTitle, "The final"}};
+  EXPECT_EQ(merge(rekeyed, retitled).values, both);
+  EXPECT_EQ(merge(retitled, rekeyed).values, both);
+}
+
 class ApiKey : public ::testing::Test {
  protected:
   ApiKey() { store_->start({}); }

@@ -27,6 +27,8 @@ void Settings::note_end(EventNumber number, std::uint32_t ordinal) {
 Settings merge(const Settings& own, const Settings& shared) {
   Settings merged = own.revision > shared.revision ? own : shared;
   for (const Settings* each : {&own, &shared}) {
+    if (each->key_version > merged.key_version && each->values.contains(kStreamKey))
+      merged.values[kStreamKey] = each->values.at(kStreamKey);
     merged.key_version = std::max(merged.key_version, each->key_version);
     merged.event = std::max(merged.event, each->event);
     merged.ordered = std::max(merged.ordered, each->ordered);
