@@ -37,6 +37,10 @@ The four rules of the second row were not measured apart. On virtual time (`play
 in each of four stories before, and none after. In Chromium, a busy loop of 100 or 120 ms every three seconds left no hole in 13 runs.
 
 The picture still stands for as long as the thread is held up, and a hold-up of over about 250 ms still leaves a hole.
+`page_menus` had one of 149 ms afterwards, in a run without a log on a crowded machine. 16 further runs on two cores each had at least 202 ms in hand.
+
+That run also counted a freeze of 223 ms through Media Source. The checker timed callbacks on the page's thread, but a `<video>` plays on without it.
+It now takes off one refresh for each picture that the browser has presented in between. Busy loops of 190 ms gave freezes in 2 of 2 runs before, and in 0 of 2 after. A real pause of 220 ms is still found.
 
 ## Two failures that were not the page's
 
@@ -44,7 +48,7 @@ The picture still stands for as long as the thread is held up, and a hold-up of 
 In the failed run the archive had a birth every 33 ms, while the origin had published nothing for over 1.5 s. Ten builds were writing to the same disk, so a sync had probably stalled.
 A `page_ladder_stream` that ran in the same seconds climbed back too late. It had no log, and did not fail again.
 
-In 1 of 17 runs, `watch_page` waited in vain for a call to cross two trackers. The origin had introduced the two browsers first. The story now keeps the second browser from the origin until the call has crossed.
+In 1 of 16 runs, `watch_page` waited in vain for a call to cross two trackers. The origin had introduced the two browsers first. The story now keeps the second browser from the origin until the call has crossed.
 
 ## A keyframe that the HTTP stream lost at a failover
 

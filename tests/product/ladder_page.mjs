@@ -50,7 +50,7 @@ function tapPictures(cells, heights) {
       super({ output: (frame) => (note(window.decoded, frame.clone()), output(frame)), error });
     }
   };
-  const follow = (video) => video.requestVideoFrameCallback((_, { mediaTime }) => (follow(video), note(window.shown, new VideoFrame(video), { mediaTime })));
+  const follow = (video) => video.requestVideoFrameCallback((_, { mediaTime, presentedFrames }) => (follow(video), note(window.shown, new VideoFrame(video), { mediaTime, presentedFrames })));
   addEventListener("playing", ({ target }) => follow(target), { capture: true, once: true });
 }
 
@@ -127,6 +127,8 @@ export const hearsPitch = (page, hertz) => until(`the tone has ${hertz} Hz`, asy
 
 const advance = (from, to) => ((to.number - from.number + 1.5 * LOOP) % LOOP) - LOOP / 2;
 const steps = (list) => list.slice(1).map((to, i) => ({ at: to.at, ms: to.at - list[i].at, between: advance(list[i], to) - 1, from: list[i], to }));
+// A <video> plays on while the page's thread is held up. Each picture that it has shown unnoted took at least a refresh.
+const stillMs = ({ ms, from, to, between }) => Math.round(ms - (Math.min(between, to.presentedFrames - from.presentedFrames - 1 || 0) * 1000) / 60);
 
 // Asserts that every picture on the screen was exact, and came once and in order. Returns what else there is to say.
 export async function judge(page, reference) {
@@ -141,7 +143,7 @@ export async function judge(page, reference) {
     switches: steps(shown).filter(({ from, to }) => from.rung !== to.rung).map(({ at, ms, between, to }) => ({ at, ms, rung: RUNGS[to.rung].name, unseen: between })),
     // A decoded picture whose time has passed is not drawn. One that was never decoded is lost.
     lost: steps(record.decoded.slice(0, -3)).map(({ at, between }) => ({ at, count: between })).filter(({ count }) => count !== 0).concat(record.dropped),
-    freezes: steps(shown).filter(({ ms }) => ms > 200).map(({ at, ms }) => ({ at, ms })),
+    freezes: steps(shown).map((step) => ({ at: step.at, ms: stillMs(step) })).filter(({ ms }) => ms > 200),
     silences: record.silences.map(({ at, value }) => ({ at, ms: Math.round(value) })),
     seenShare: shown.length / steps(shown).reduce((sum, { between }) => sum + between, shown.length),
   };
