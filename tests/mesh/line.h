@@ -35,6 +35,8 @@ class Line {
 
   Rate rate;
   Duration buffer = 300ms;
+  // Like tbf: a datagram must fit into the buffer whole, so a small one passes where a large one is dropped.
+  bool counts_bytes = false;
   bool fair = false;        // Like fq_codel: a small datagram waits only behind those of its own path.
   int receivers = INT_MAX;  // So many neighbors hold a seat, and get the stream.
   double load = 0.9;        // The share of its estimate that the viewer would send.

@@ -153,6 +153,18 @@ TEST_F(Estimate, YieldsToAShortQueueThatComesAndGoes) {
   });
 }
 
+// BBR keeps for seconds to the rate that it got in its first half second.
+TEST_F(Estimate, LeavesRoomForANewcomerInAShortBuffer) {
+  double sum = 0;
+  on_every_seed(4'000, [&](Line& line) {
+    line.buffer = 20ms;
+    line.counts_bytes = true;
+    line.run_for(10s);
+    sum += note("estimate / rate", ratio(line));
+  });
+  EXPECT_NEAR(sum / kSeeds, 0.83, 0.06);
+}
+
 // Most of an audience on such lines once kept to a fifth of its upload for good.
 TEST_F(Estimate, DoesNotTakeJitterAndARadiosLossForAnotherProgram) {
   double sum = 0;

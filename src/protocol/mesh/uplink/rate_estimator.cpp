@@ -24,6 +24,8 @@ constexpr Duration kShortQueue = 4ms;
 constexpr double kContested = 0.05;
 // A line that delivers less than this share of what we send is overloaded.
 constexpr double kKeptUp = 0.9;
+// The share of the line that we use if its buffer is known to be short.
+constexpr double kShareIfShort = 0.85;
 
 // What we keep beside another program, and for how long after its queue was last seen. In a short buffer our
 // bursts also cost it packets, and its queue shows only now and then.
@@ -36,6 +38,12 @@ constexpr Yield yield_for(bool short_buffer) {
 }
 
 }  // namespace
+
+bool RateEstimator::known_short() const { return depth_.is_short() && least_queue() < kQueue / 2; }
+
+Rate RateEstimator::rate() const {
+  return known_short() && !provisional() ? std::min(rate_, best_ * kShareIfShort) : rate_;
+}
 
 bool RateEstimator::diminished() const {
   return rate_ * kClearly < (state_ == State::kYielding ? ceiling() : best_);
@@ -63,6 +71,7 @@ void RateEstimator::note_probe(const Probe::Result& result, Rate expected) {
   // Inverse variances add up. However noisy they are, five probes must do.
   const double precision = kPrecision * to_ms(span) / to_ms(std::max(result.error, wire::kStampStep));
   evidence_ += std::max(precision * precision, 0.2);
+  depth_.note_probe(result);
   grew_ = rate_over(span) > rate_ * kClearly;
   grew_ ? replace(rate_over(span)) : add_result(rate_over(span));
   MIXCAST_TRACE("uplink.probed", {"rate_kbps", rate_}, {"bytes", result.bytes},
@@ -90,6 +99,12 @@ void RateEstimator::replace(Rate rate) {
 
 std::optional<Instant> RateEstimator::note_reading(Instant now, const QueueGauge::Reading& reading,
                                                    const QueueGauge& gauge, const SendHistory& history) {
+  depth_.note_reading(reading, gauge.jitter(), history, state_ != State::kClear);
+  if (starts_fight(reading)) {
+    queued_at_ = reading.sent;
+    yield(true);
+    return std::nullopt;
+  }
   if (rate_ == Rate{} || reading.queue < threshold(gauge)) {
     // A short buffer's queue comes and goes between two readings, while its overflow goes on.
     const bool overflows = rate_ > Rate{} && state_ != State::kYielding && gauge.loss() > kContested &&
@@ -108,6 +123,12 @@ std::optional<Instant> RateEstimator::note_reading(Instant now, const QueueGauge
   // A buffer that overflows holds no more than it did.
   if (reading.loss > 1 - kKeptUp) return now + reading.queue;
   return reading.sent + reading.queue + rate_.time_for(history.since(reading.sent));
+}
+
+// While we leave room, neither the queue nor the loss can be of our own making.
+bool RateEstimator::starts_fight(const QueueGauge::Reading& reading) const {
+  if (!known_short() || provisional() || diminished() || state_ == State::kYielding) return false;
+  return reading.loss > kContested && reading.queue >= least_queue();
 }
 
 // None until the readings are far enough apart for a rate, and none if the queue is shrinking.
@@ -159,11 +180,15 @@ Duration RateEstimator::threshold(const QueueGauge& gauge) const {
   // queue.
   const bool overflowing = gauge.overflowing() && gauge.jitter() < kQueue / 3;
   if (!overflowing && !(state_ == State::kYielding && short_buffer_)) return usual;
-  // On a slow line, a short buffer holds so few datagrams that our own bursts fill it.
-  const Duration least = kShortQueue + std::max(best_, rate_).time_for(kMaxDatagram);
+  const Duration least = least_queue();
   if (least + gauge.jitter() >= kQueue * 3 / 4) return usual;
   // In a fight, the jitter is that queue's own.
   return gauge.loss() > kContested ? least : least + gauge.jitter();
+}
+
+// Our own bursts make shorter ones. On a slow line, they alone fill a short buffer.
+Duration RateEstimator::least_queue() const {
+  return kShortQueue + std::max(best_, rate_).time_for(kMaxDatagram);
 }
 
 void RateEstimator::note_no_queue(Instant time) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/mesh/uplink/buffer_depth.h"
 #include "protocol/mesh/uplink/probe.h"
 #include "protocol/mesh/uplink/queue_gauge.h"
 #include "protocol/mesh/uplink/send_history.h"
@@ -25,10 +26,14 @@ namespace mixcast {
 //
 // A queue that shrinks is what a hiccup leaves behind, and changes nothing. Nor does loss alone, which a
 // radio causes too. But heavy loss may be a short buffer that overflows, so then a very short queue counts.
+//
+// A short buffer has no room for a newcomer during the half second that we take to notice one. BBR takes that
+// loss for a policer, and keeps for seconds to the little that it got, however idle the line is by then. So
+// once probes have shown a short buffer, a sixth of the line stays free, and one reading is enough to yield.
 class RateEstimator {
  public:
-  // Zero until it has been measured.
-  [[nodiscard]] Rate rate() const { return rate_; }
+  // What we may send. Zero until the line has been measured.
+  [[nodiscard]] Rate rate() const;
   // Whether it rests on a cut, or on a probe that was sized for a much slower line. The next probe replaces
   // it.
   [[nodiscard]] bool provisional() const { return results_.empty(); }
@@ -55,8 +60,11 @@ class RateEstimator {
     bool short_buffer = false;
   };
 
+  [[nodiscard]] bool known_short() const;
+  [[nodiscard]] bool starts_fight(const QueueGauge::Reading& reading) const;
   [[nodiscard]] Rate ceiling() const;
   [[nodiscard]] Duration threshold(const QueueGauge& gauge) const;
+  [[nodiscard]] Duration least_queue() const;
   [[nodiscard]] std::optional<Episode> judge(const QueueGauge::Reading& reading, const QueueGauge& gauge,
                                              const SendHistory& history);
   [[nodiscard]] bool overloads(const Episode& episode) const;
@@ -74,6 +82,7 @@ class RateEstimator {
   double evidence_ = 0;         // Of all since it was provisional. At 1, together they are precise enough.
   bool grew_ = false;
 
+  BufferDepth depth_;
   State state_ = State::kClear;
   std::optional<QueueGauge::Reading> anchor_;  // The first of the readings in a row that found a queue.
   Instant queued_at_ = kLongAgo;
