@@ -54,5 +54,23 @@ TEST(StepDown, SkipsNothingAtTheDefaultDelay) {
   }
 }
 
+// The line's buffer then holds seconds of the old rung, and the switch point behind them grows old.
+TEST(StepDown, BehindALongQueueItRejoinsAtAFreshSwitchPoint) {
+  for (const double at_s : {30.0, 30.5, 31.0, 31.75}) {
+    const std::string toml = fmt::format(R"(
+        stream.keyframe_interval_s = 2
+        stream.keyframe_weight = 18
+        stream.rung = [{{name = "1080p", bitrate_kbps = 6000, height = 1080}}, {{name = "480p", bitrate_kbps = 1200, height = 480}},
+                       {{name = "360p", bitrate_kbps = 600, height = 360}}]
+        origin.min_upload_kbps = 100000
+        edges = {{count = 1, upload_kbps_per_viewer = 100000}}
+        audience.class = [{{client = "browser", upload_kbps = [30000, 31000], download_kbps = [40000, 40000], queue_ms = 1000, loss = 0, access_ms = [60, 60]}}]
+        event = [{{at_s = {}, over_s = 0, action = "narrow", share = 1, to_kbps = 1500, for_s = [30, 30]}}])",
+                                         at_s);
+    EXPECT_TRUE(Mesh({.viewers = 1, .duration = 48s, .toml = toml, .own_delays = true}).kept_promises())
+        << at_s;
+  }
+}
+
 }  // namespace
 }  // namespace mixcast::lab

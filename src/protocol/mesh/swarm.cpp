@@ -222,11 +222,21 @@ SegmentId Swarm::first_born_since(Instant time) const {
 
 SegmentId Swarm::first_keyframe(Instant born) const {
   if (live_edge_ == 0) return wire::kNoEnd;
-  const Instant advertised = edge_born_ - (keyframe_lead_ - 1) * store_.interval();
+  const Instant advertised = advertised_keyframe();
   if (born == kNever || (keyframe_lead_ > 0 && std::chrono::abs(advertised - born) < 2 * kBirthDoubt))
     return live_edge_ - keyframe_lead_;
   return live_edge_ - store_.segments_in(std::max<Duration>(edge_born_ - born + kBirthDoubt, 0ms));
 }
+
+Instant Swarm::last_keyframe() const {
+  Instant born = keyframe_lead_ > 0 ? advertised_keyframe() - kBirthDoubt : kLongAgo;
+  for (const Store::Entry& each : store_.from(0)) {
+    if (each.segment->header().keyframe) born = std::max(born, each.segment->born());
+  }
+  return born;
+}
+
+Instant Swarm::advertised_keyframe() const { return edge_born_ - (keyframe_lead_ - 1) * store_.interval(); }
 
 wire::LaneSet Swarm::relayed_lanes() const {
   wire::LaneSet lanes = 0;

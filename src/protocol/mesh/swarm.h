@@ -74,6 +74,8 @@ class Swarm {
   // The keyframe that was born then, or a little before it while that is a guess. With kNever: the last one
   // before the live edge, or else the edge.
   [[nodiscard]] SegmentId first_keyframe(Instant born) const;
+  // The birth of the newest keyframe that it knows of.
+  [[nodiscard]] Instant last_keyframe() const;
   // Those that have receivers.
   [[nodiscard]] wire::LaneSet relayed_lanes() const;
   // Not before the live edge.
@@ -86,6 +88,7 @@ class Swarm {
   [[nodiscard]] const Lanes& lanes() const { return lanes_; }
 
  private:
+  [[nodiscard]] Instant advertised_keyframe() const;
   void handle_message(Instant now, const Neighbor& from, const wire::Message& message);
   void handle_coded(Instant now, const Neighbor& from, const wire::Coded& packet);
   void handle_status(Instant now, const Neighbor& from, const wire::Status& status);

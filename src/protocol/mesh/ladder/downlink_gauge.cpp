@@ -21,6 +21,7 @@ constexpr Duration kLongestGap = 60ms;
 // What was lost in a cut stays in the loss rate for a while.
 constexpr Duration kSilence = 300ms;
 constexpr Duration kLossMemory = 3s;
+constexpr Duration kLongestDrain = 3s;
 
 }  // namespace
 
@@ -45,6 +46,7 @@ void DownlinkGauge::note(const Arrival& arrival) {
   since_ = arrival.at;
   first_queued_ = arrival.queued;
   bytes_ = 0;
+  has_strays_ = false;
 }
 
 void DownlinkGauge::note_stray(Instant at, std::size_t bytes) {
@@ -53,14 +55,18 @@ void DownlinkGauge::note_stray(Instant at, std::size_t bytes) {
     relaxed_ = resumed_ = at;
   }
   count(at, bytes);
+  has_strays_ = true;
 }
 
 void DownlinkGauge::read(Rate rate, bool drops, bool floods, bool overflows) {
+  // What drains from a rung that was left is no reason to take that step back, and its size is a guess.
+  if (has_strays_ && last_ - read_at_ < kLongestDrain) rate = std::min(rate, reading_.bandwidth);
   const auto [low, high] = std::minmax({rate, reading_.bandwidth});
   const bool agrees = reading_.windows > 0 && high <= low * kAgreement;
   reading_ = {agrees ? Rate{std::midpoint(low.bits_per_second, high.bits_per_second)} : rate,
               agrees || (overflows && reading_.windows > 0) ? reading_.windows + 1 + int{floods} : 1, drops};
   fresh_ = true;
+  read_at_ = last_;
 }
 
 void DownlinkGauge::count(Instant at, std::size_t bytes) {

@@ -53,7 +53,9 @@ class DownlinkGauge {
   Duration first_queued_{};     // At `since_`.
   std::int64_t bytes_ = 0;
   Reading reading_;
+  Instant read_at_ = kLongAgo;
   bool fresh_ = false;
+  bool has_strays_ = false;  // Since `since_`.
 };
 
 }  // namespace mixcast

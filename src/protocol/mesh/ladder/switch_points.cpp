@@ -81,7 +81,8 @@ Escape plan_escape(Instant now, const Playback& playback, double slowness, Durat
   const Duration skip = next - held + stall(next, queue + kRungFetch) + kPriceOfSkip;
   if (back <= std::min(finish, skip)) return {Escape::Way::kBack, in_reach};
   const bool finishes = next - now < kMostUnborn && finish <= std::min(skip, kLongestFinish);
-  return finishes ? Escape{Escape::Way::kFinish, next} : Escape{Escape::Way::kSkip, std::min(next, now)};
+  if (finishes) return {Escape::Way::kFinish, next};
+  return {Escape::Way::kSkip, std::min(next, now), next - held};
 }
 
 }  // namespace mixcast

@@ -26,6 +26,7 @@ struct Escape {
 
   Way way = Way::kSkip;
   Instant from = kNever;  // The switch point is the first from this birth on.
+  Duration skipped{};
 };
 
 // `slowness`: the old rung's rate over the downlink's. `queue`: what waits in the downlink's buffer.

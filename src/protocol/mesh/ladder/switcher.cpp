@@ -21,6 +21,11 @@ constexpr Duration kBehind = tuning::kLiveAge + tuning::kTwoTries;
 
 // For a withdrawal to reach the suppliers, and for a full buffer to empty.
 constexpr Duration kDraining = 700ms;
+// With a longer queue in its downlink it leaves a rung at once, if that skips no more than this.
+constexpr Duration kClogged = 600ms;
+constexpr Duration kLongestSkip = 2100ms;
+// An older switch point that has not come is given up for a newer one, which its repairs would crowd out.
+constexpr Duration kOldestRejoin = 3300ms;
 
 // One fewer will do if the pieces are late already.
 constexpr int kSureWindows = 3;
@@ -73,10 +78,19 @@ void Switcher::steer(Instant now, Playback& playback, Joiner& joiner) {
     playback.move_to(watched_->store(), jumped_for_);
     follow_playback(now, playback, joiner);
   }
+  review_rejoining(now, playback);
+  if (!keeps_all_) tidy(now, playback);
+}
+
+void Switcher::review_rejoining(Instant now, const Playback& playback) {
   // It has played past the switch point that it was fetching.
   if (rejoins_at_ != kNever && playback.played_at() - playback.delay() > rejoins_at_ + Playback::kSameBirth)
     rejoins_at_ = played_ != &watched_->store() ? escape(now, playback).from : kNever;
-  if (!keeps_all_) tidy(now, playback);
+  if (rejoins_at_ == kNever || played_ == &watched_->store()) return;
+  const Duration oldest = std::max(kOldestRejoin, playback.in_step() ? playback.deadline() : 0ms);
+  const HeldSegment* first = watched_->store().find(switch_point_in(*watched_, rejoins_at_));
+  if (now - rejoins_at_ > oldest && !(first != nullptr && first->header().keyframe && first->body()))
+    rejoins_at_ = std::max(rejoins_at_, watched_->last_keyframe());
 }
 
 void Switcher::follow_playback(Instant now, const Playback& playback, Joiner& joiner) {
@@ -172,8 +186,10 @@ void Switcher::choose(Instant now, const Level& level, Playback& playback, Joine
   playback.set_reserve(now < reserve_until_ ? kReserve : 0ms);
 
   const bool can_stay = valid && begun && played_ == &watched_->store();
-  const bool flees = moves && can_stay && choice.at_once && flee(now, choice, playback);
-  if (moves && (!can_stay || choice.at_once) && !flees) return jump(now, choice, playback, joiner);
+  const bool at_once =
+      choice.at_once || (moves && choice.reason == SwitchReason::kDownlink && is_clogged(now, playback));
+  const bool flees = moves && can_stay && at_once && flee(now, choice, playback);
+  if (moves && (!can_stay || at_once) && !flees) return jump(now, choice, playback, joiner);
   if (move_ && move_->swarm().rung() != choice.rung) withdraw(now, "unwanted");
   const bool prepared =
       choice.reason != SwitchReason::kRoom || (playback.has_reserve() && !downlink_.strained());
@@ -220,6 +236,11 @@ bool Switcher::falls_behind(Instant now, const Playback& playback) const {
 Escape Switcher::escape(Instant now, const Playback& playback) const {
   const double slowness = playback.store().stream_rate().to_kbps() / std::max(bandwidth_.to_kbps(), 1.0);
   return plan_escape(now, playback, slowness, host_.table->clock.own_delay(now));
+}
+
+// A long queue does not drain beside a rung that nearly fills the line, and every answer waits in it.
+bool Switcher::is_clogged(Instant now, const Playback& playback) const {
+  return host_.table->clock.own_delay(now) > kClogged && escape(now, playback).skipped <= kLongestSkip;
 }
 
 bool Switcher::flee(Instant now, RungChooser::Choice choice, const Playback& playback) {
