@@ -87,10 +87,13 @@ void Switcher::review_rejoining(Instant now, const Playback& playback) {
   if (rejoins_at_ != kNever && playback.played_at() - playback.delay() > rejoins_at_ + Playback::kSameBirth)
     rejoins_at_ = played_ != &watched_->store() ? escape(now, playback).from : kNever;
   if (rejoins_at_ == kNever || played_ == &watched_->store()) return;
+  // The old rung's keyframes expire, so a guess from them may lie beyond one that the new rung has shown.
+  const Instant newest = watched_->last_keyframe();
+  if (newest > playback.played_at() - playback.delay()) rejoins_at_ = std::min(rejoins_at_, newest);
   const Duration oldest = std::max(kOldestRejoin, playback.in_step() ? playback.deadline() : 0ms);
   const HeldSegment* first = watched_->store().find(switch_point_in(*watched_, rejoins_at_));
   if (now - rejoins_at_ > oldest && !(first != nullptr && first->header().keyframe && first->body()))
-    rejoins_at_ = std::max(rejoins_at_, watched_->last_keyframe());
+    rejoins_at_ = std::max(rejoins_at_, newest);
 }
 
 void Switcher::follow_playback(Instant now, const Playback& playback, Joiner& joiner) {
@@ -186,8 +189,7 @@ void Switcher::choose(Instant now, const Level& level, Playback& playback, Joine
   playback.set_reserve(now < reserve_until_ ? kReserve : 0ms);
 
   const bool can_stay = valid && begun && played_ == &watched_->store();
-  const bool at_once =
-      choice.at_once || (moves && choice.reason == SwitchReason::kDownlink && is_clogged(now, playback));
+  const bool at_once = is_urgent(now, choice, playback);
   const bool flees = moves && can_stay && at_once && flee(now, choice, playback);
   if (moves && (!can_stay || at_once) && !flees) return jump(now, choice, playback, joiner);
   if (move_ && move_->swarm().rung() != choice.rung) withdraw(now, "unwanted");
@@ -239,7 +241,8 @@ Escape Switcher::escape(Instant now, const Playback& playback) const {
 }
 
 // A long queue does not drain beside a rung that nearly fills the line, and every answer waits in it.
-bool Switcher::is_clogged(Instant now, const Playback& playback) const {
+bool Switcher::is_urgent(Instant now, RungChooser::Choice choice, const Playback& playback) const {
+  if (choice.at_once || choice.reason != SwitchReason::kDownlink) return choice.at_once;
   return host_.table->clock.own_delay(now) > kClogged && escape(now, playback).skipped <= kLongestSkip;
 }
 

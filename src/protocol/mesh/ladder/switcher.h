@@ -61,7 +61,7 @@ class Switcher {
   // Returns the swarm that it has watched until now.
   std::unique_ptr<Swarm> watch(Instant now, std::unique_ptr<Swarm> swarm, Joiner& joiner);
   void review_rejoining(Instant now, const Playback& playback);
-  [[nodiscard]] bool is_clogged(Instant now, const Playback& playback) const;
+  [[nodiscard]] bool is_urgent(Instant now, RungChooser::Choice choice, const Playback& playback) const;
   void drain(Instant now, std::unique_ptr<Swarm> swarm);
   void share(Instant now);
   void tidy(Instant now, const Playback& playback);
