@@ -74,6 +74,21 @@ TEST(HlsNumbers, ServersAgreeWheneverTheyJoinThroughSceneCutsAndReconnects) {
   }
 }
 
+TEST(HlsNumbers, AChunkThatIsCutShortDoesNotTakeTheWholeChunksName) {
+  Chunker origin;
+  Hls healthy;
+  Hls paused;
+  for (int number = 0; number <= 125; ++number) {
+    const Segment segment = marked(origin, picture(number, number % 25 == 0));
+    healthy.add(segment);
+    if (number < 35 || number >= 75) paused.add(segment);
+  }
+  ASSERT_EQ(paused.listed().size(), 4);
+  EXPECT_EQ(paused.listed()[0].name, healthy.listed()[0].name);
+  EXPECT_LT(paused.listed()[1].length, healthy.listed()[1].length);
+  EXPECT_EQ(healthy.chunk(paused.listed()[1].name), nullptr);
+}
+
 TEST(HlsNumbers, ALongerKeyframeIntervalIsNotCutAndRaisesEveryServersTarget) {
   Chunker origin;
   Hls early;

@@ -42,8 +42,8 @@ TEST(Hls, ASkipIsADiscontinuityUpToTheNextKeyframe) {
   MarkedHls hls = after({{0, 1}, {3, 5}});
   hls.end();
   EXPECT_THAT(hls.playlist().value(),
-              EndsWith("0.ts\n#EXT-X-DISCONTINUITY\n#EXTINF:0.533,\n4.ts\n#EXT-X-ENDLIST\n"));
-  EXPECT_EQ(*hls.chunk("0.ts"), "ab");
+              EndsWith("0-1.ts\n#EXT-X-DISCONTINUITY\n#EXTINF:0.533,\n4.ts\n#EXT-X-ENDLIST\n"));
+  EXPECT_EQ(*hls.chunk("0-1.ts"), "ab");
 }
 
 // With one packet, which begins a picture that has this timestamp.

@@ -11,7 +11,11 @@ constexpr Duration kFrame = 33ms;
 }  // namespace
 
 void Hls::add(const Segment& segment) {
-  if (skips_.follows_skip(segment) || (open_ && open_->media->size() > kMaxChunkBytes)) break_off();
+  if (skips_.follows_skip(segment) || (open_ && open_->media->size() > kMaxChunkBytes)) {
+    // Other servers may have more of this chunk, and a cache must not mix them up.
+    if (open_) open_->name = fmt::format("{}-{}.ts", first_id_, last_id_);
+    break_off();
+  }
   if (segment.chunk) {
     playlist_.set_target(segment.chunk->target_s * 1s);
     finish(segment.chunk->previous_ms * 1ms);
@@ -25,6 +29,7 @@ void Hls::add(const Segment& segment) {
   const Bytes media = filler_.pass(with_audio);
   if (open_) append(media);
   last_born_ = segment.born;
+  last_id_ = segment.id;
 }
 
 void Hls::end() {
@@ -37,6 +42,7 @@ void Hls::begin(const Segment& first) {
                    .mark = *first.chunk,
                    .follows_skip = std::exchange(broken_, false)};
   first_born_ = first.born;
+  first_id_ = first.id;
   cues_.begin_chunk();
 }
 

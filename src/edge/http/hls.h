@@ -48,6 +48,8 @@ class Hls {
   LatestTables announced_;  // Those with the tracks that players know. They learn of others at a keyframe.
   EventTime first_born_;    // In the open chunk.
   EventTime last_born_;
+  SegmentId first_id_ = 0;
+  SegmentId last_id_ = 0;
 };
 
 }  // namespace mixcast
