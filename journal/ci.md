@@ -40,6 +40,6 @@ and a lane was paused after it had lost its order.
 ## Fewer sanitized scripts
 
 At 00ecd090 the real-time pass took 600 s. Its 59 sanitized scripts took 2,101 of its 6,510 test-seconds, and each repeats a plain script.
-So the rule is turned round: a script runs under the sanitizers in CI only if it is on a list, which has 25 that between them reach every
-port and parser. A new script then costs one run, not two. `make sanitize` runs them all. No limit, seed or workload changed.
+So the rule is turned round: a script runs under the sanitizers in CI only if it is on a list, which has 25.
+The CDN fallback, `export --site` and the backup edge are among what they leave out. A new script then costs one run, not two. `make sanitize` runs them all. No limit, seed or workload changed.
 Each run of a real-time test is also a chance of a failure by luck, and that weighed in the choice.

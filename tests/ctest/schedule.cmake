@@ -35,7 +35,7 @@ set(longest_stories
   Succession.NoSegmentIsLostWhenEveryRootLeaves Succession.NoSegmentIsLostWhenEveryRootCrashes Small/Stuffing)
 list(JOIN longest_stories | longest_stories)
 
-# These scripts take real clients and bad input to each part of the sanitized servers. The others repeat those paths.
+# These scripts take real clients and bad input to the sanitized servers. `make sanitize` runs the others too.
 set(sanitized_scripts
   bad_input odd_input senders files ways_in whip ladder mishaps  # Input.
   api api_standby api_edge next_event export two_server_encoder  # The API, failover and the archive.
