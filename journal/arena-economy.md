@@ -71,12 +71,45 @@ This copy of the arena lasts 90 s, and has 1,000 viewers at four edges. The crow
 
 We blamed 1080p, and then the edge's budget, for the stalls after the death. Both guesses were wrong: the cure of the HTTP streams took the bad pieces that begin in those ten seconds from 185 to 11.
 
+## Each part, on fresh seeds
+
+That copy, lengthened to 105 s, on seeds 9111 to 9113. Each row from the third to the seventh takes one part out of the second.
+
+| | Broke promise 3 | Bad minutes, % | Mean kbit/s | Servers |
+| --- | --- | --- | --- | --- |
+| The product, at 11a6cebe | 4, 1, 2 | 2.8, 2.7, 2.0 | 1,640 | 36.9% |
+| The branch, no 1080p | 0, 5, 3 | 1.9, 2.6, 1.7 | 2,353 | 19.9% |
+| without the nearest edge | 8, 2, 0 | 3.6, 3.1, 2.3 | 2,341 | 21.7% |
+| without eager probes | 4, 3, 3 | 3.0, 2.3, 2.0 | 2,351 | 19.7% |
+| without patient repair, which asks the edge last | 3, 2, 3 | 2.5, 2.2, 1.4 | 2,340 | 22.5% |
+| with loans beside a stream | 2, 2, 4 | 2.2, 2.1, 1.6 | 2,352 | 20.6% |
+| without the light start | 3, 3, 1 | 1.9, 2.6, 1.7 | 2,343 | 20.1% |
+| Only calm lanes, patient repair and no such loans (*calm*) | 3, 6, 3 | 2.1, 2.4, 1.9 | 1,815 | 28.5% |
+| The branch with 1080p, and lanes offered up to an age of 1,300 ms | 5, 102, 1 | 9.3, 33.4, 2.6 | 3,198 | 20.1% |
+
+The steering brings most of the bitrate. Eager probes and the light start bring next to nothing without 1080p. Offering older lanes, which we had expected to steady 1080p, did not.
+The nearest edge is worth about one point of bad minutes, but costs each joiner five handshakes, and makes a page's shard a race. So the next runs leave those three out, and have [the quicker step down](long-queue.md).
+
+| 4,000 viewers; seeds 8701 and 8703 | Broke promise 3 | Bad minutes, % | Worst class, % | Mean kbit/s | Servers, % |
+| --- | --- | --- | --- | --- | --- |
+| The product, at cc6b3416 | 21, 27 | 1.9, 3.5 | 5.5, 13 | 2,027; 1,943 | 28, 32 |
+| Calm, on 8703 only | 32 | 4.2 | 10 | 2,149 | 23 |
+| Calm and the steering, no 1080p | 22, 28 | 2.6, 2.8 | 8, 7 | 2,390; 2,347 | 16, 18 |
+| The same, 1080p from 24 Mbit/s of upload | 23, 33 | 2.7, 4.0 | 9, 11 | 2,652; 2,578 | 17, 19 |
+
+**None of it went into the product.** The third row ties with the first on promises and bad minutes. But on seed 9111 of the short copy it had 4.3% bad minutes, against 1.7% with the quicker step down alone.
+The last row had 13% against 7% in the narrowing runs. DSL and mobile lines pay for 720p.
+With 500 real clients on one nearly saturated machine, the last row collapsed once (366 broke promise 3, against the product's 11), and once gave the best real run so far: 6 broken, 11.5% bad minutes, 2,534 kbit/s and 27% from servers.
+
+`arena-economy-trials` now holds the last row. `economy-knobs` has every part, each with a switch.
+3,600 kbit/s needs about a third of the audience in 1080p, and SCTP's window makes that rung too late to survive a fault.
+
 ## Left to do
 
 - Half of the last row's bad minutes are joiners' stalls, mostly of native viewers and on DSL. A native joiner counts as relaxed though it has no page's buffer, and DSL probes beside its HTTP stream. Neither is traced.
-- With 1080p the median decode age is 520 ms, and the p99 1,360. A lane that is older than 900 ms is offered to nobody, whatever the playout delay, so a fault has little slack. That limit should probably follow the delay.
-- No run with shards of 1,000, on a second seed, or of `browsers.toml` with edges. The nearest edge was not measured alone.
-- On real processes, `product.edge_ladder` and `product.page_ladder_stream` passed once with the branch. `product.page_ladder_mesh` has not run to its end.
+- With 1080p the median decode age is 520 ms, and the p99 1,360. A lane that is older than 900 ms is offered to nobody, whatever the playout delay, so a fault has little slack.
+- No run of `browsers.toml` with edges.
+- On real processes, 13 scripts with edges or a ladder passed four or five times each with the branch, on a busy machine. `product.page_ladder_faults` failed 3 of 9 runs with it, and 1 of 10 without.
 
 ## Native audiences, in the product
 
