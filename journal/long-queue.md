@@ -29,7 +29,7 @@ A lone viewer whose line falls during a probe broke the promise at 13 of 26 mome
 
 **The short arena does not show the gain.** With 1,000 viewers for 105 s, on seeds 9111 to 9113, bad minutes fell from 2.8, 2.7 and 2.0% to 1.7, 2.0 and 1.6%. But 8, 3 and 3 viewers broke promise 3, against 4, 1 and 2.
 The later build also has the same day's changes to the edge. Only four of those 14 began with a narrowing, and they were not traced. We suspected that the first rule skips on lines that are always slow.
-Ten runs with many such lines and no narrowing broke 9 viewers, against 10 before. The arena of 4,000 was not run with these rules alone.
+Ten runs with many such lines and no narrowing broke 9 viewers, against 10 before, and 9 without that rule. Without it, 20 narrowing runs broke 9. The arena of 4,000 was not run with these rules alone.
 
 ## What remains
 
