@@ -78,4 +78,13 @@ Result<> Evidence::add(const std::filesystem::path& record, const MachineLog& ma
   });
 }
 
+void Evidence::merge(Evidence& later) {
+  viewers.merge(later.viewers);
+  std::ranges::move(later.origin_runs, std::back_inserter(origin_runs));
+  traffic.merge(later.traffic);
+  links_max = std::max(links_max, later.links_max);
+  std::ranges::move(later.warnings, std::back_inserter(warnings));
+  pauses.merge(later.pauses);
+}
+
 }  // namespace mixcast::lab

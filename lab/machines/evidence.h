@@ -24,8 +24,9 @@ struct Evidence {
     Duration last_published = Duration::min();
   };
 
-  // Records must be added in the order in which they began.
   Result<> add(const std::filesystem::path& record, const MachineLog& machine);
+  // Takes over that of a record which began later.
+  void merge(Evidence& later);
 
   std::map<HostId, Viewer> viewers;
   std::vector<OriginRun> origin_runs;
@@ -33,7 +34,7 @@ struct Evidence {
   int links_max = 0;
   std::vector<std::string> warnings;
   Pauses pauses;
-  std::vector<Host> hosts;
+  const std::vector<Host>& hosts;
   bool is_forwarded = false;
 };
 

@@ -1,3 +1,4 @@
+#include <future>
 #include <set>
 
 #include "lab/machines/evidence.h"
@@ -28,6 +29,22 @@ Result<std::vector<Source>> read_machines(const std::vector<std::filesystem::pat
   }
   std::ranges::sort(sources, {}, [](const Source& source) { return source.machine.life.from; });
   return sources;
+}
+
+// A thread for each record, since 10,000 viewers leave 90 million lines.
+Result<> read_hosts(const std::vector<Source>& sources, Evidence& all) {
+  std::vector<std::unique_ptr<Evidence>> parts;
+  std::vector<std::future<Result<>>> outcomes;
+  for (const Source& source : sources) {
+    parts.emplace_back(new Evidence{.hosts = all.hosts, .is_forwarded = all.is_forwarded});
+    outcomes.push_back(std::async(std::launch::async, &Evidence::add, parts.back().get(), source.record,
+                                  std::cref(source.machine)));
+  }
+  for (std::size_t i = 0; i < parts.size(); ++i) {
+    if (auto added = outcomes[i].get(); !added) return added;
+    all.merge(*parts[i]);
+  }
+  return {};
 }
 
 std::vector<PairArchive> pair_archives(const std::vector<Source>& sources) {
@@ -155,10 +172,9 @@ Result<int> judge_machines(const Scenario& scenario, const Options& options,
                            const std::vector<std::filesystem::path>& records) {
   const auto sources = read_machines(records, terms_of(scenario, options));
   if (!sources) return tl::unexpected{sources.error()};
-  Evidence evidence{.hosts = draw_hosts(scenario), .is_forwarded = scenario.edges.count > 0};
-  for (const auto& [folder, machine] : *sources) {
-    if (auto added = evidence.add(folder, machine); !added) return tl::unexpected{added.error()};
-  }
+  const std::vector<Host> hosts = draw_hosts(scenario);
+  Evidence evidence{.hosts = hosts, .is_forwarded = scenario.edges.count > 0};
+  if (auto read = read_hosts(*sources, evidence); !read) return tl::unexpected{read.error()};
   return check_complete(*sources, evidence, scenario).map([&] {
     Record record(with_faults(facts_of(scenario, options, Mode::kProcesses), *sources, evidence), 1);
     record.tallies.front().traffic = evidence.traffic;

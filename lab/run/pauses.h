@@ -15,6 +15,8 @@ class Pauses {
   // Those of a viewer, from any thread.
   void add_event(HostId viewer, Duration at, const Event& event);
   void add_fault(HostId viewer, Duration at, bool begins);
+  // Takes over other viewers, once nothing is added any more.
+  void merge(Pauses& other) { lives_.merge(other.lives_); }
 
   struct Summary {
     int viewers = 0;
