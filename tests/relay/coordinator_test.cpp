@@ -1,0 +1,28 @@
+#include "edge/shard/coordinator.h"
+
+#include <gtest/gtest.h>
+
+#include "protocol/mesh/viewer.h"
+
+namespace mixcast {
+namespace {
+
+TEST(Coordinator, TheShardsLeaveRoomForWhatTheFeederSends) {
+  constexpr Rate kLent = Rate::kbps(6000);
+  Instant now{1h};
+  const EdgeConfig config{.uplink = Rate::kbps(75'000), .shards = 2};
+  Viewer feeder{
+      now, real_crypto(), {.trackers = {Address::v4(1, 1)}, .relay_uplink = config.feeder_uplink()}, {}};
+  Registration registration{real_crypto(), {}, config.credential, {}, {}};
+  Coordinator coordinator{now, config, feeder, registration};
+
+  Coordinator::Plan plan;
+  for (const Instant end = now + 10s; now < end;) {
+    feeder.note_overhead(now, kLent.bytes_in(tracking::kEdgeReportPeriod));
+    plan = coordinator.update(now += tracking::kEdgeReportPeriod, {});
+  }
+  EXPECT_NEAR(plan.conditions.streams.to_kbps(), kLent.to_kbps() / config.shards, 30);
+}
+
+}  // namespace
+}  // namespace mixcast
