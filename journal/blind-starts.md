@@ -58,11 +58,22 @@ With both changes, 180 random loops at delays of up to a round were exported rig
 On real processes, a failover to a server whose transcoder was running gave a rung 23 pictures without a keyframe. A site export appended them to another rung's, and succeeded.
 Another rung now stands in until the keyframe, for rewind too. In that folder 360p now decodes without an error, and has 2,219 frames where the source has 2,227.
 
+## The last audio of a WHIP event
+
+On real processes an export lacked the last 150 ms of published audio. Where two inputs end with the same picture, the export took the one with more bytes after it.
+With one muxer that is the one with more audio. But WHIP's audio lags by a different time on each server, and the one that lags more has more bytes left and may reach less far.
+The end of the AAC track now decides. An input that has a later picture and yet less audio would still win; that has not been seen.
+
+## A leave that came back with etcd
+
+In the ordinary seed 310000036, a rollback of etcd restored a leave that the primary had given up. It took that for the answer to a new request, and published from one disk. It now writes the leave again first.
+
 ## False alarms that stay
 
 | Case | Why the export fails |
 | --- | --- |
 | 200003050, and the ordinary seed 210000694 | Two runs begin with the same picture, 2 s apart, and share under 2 s. A clip that was sent again leaves the same bytes. |
+| The ordinary seed 310003093 | After etcd forgot, a server won a term again that was already noted as replaced. A term cannot be sealed while it runs. Not mended. |
 | 140000967 | A server that was elected blind follows a gap. A lost disk leaves the same bytes. |
 | `Outages.*`, one day in 600 | A connection carries a single picture just as the encoder restarts. All pictures are tied, but the audio's seam is not proved. The bytes are right. |
 

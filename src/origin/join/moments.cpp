@@ -22,6 +22,12 @@ struct Merits {
 
   [[nodiscard]] bool beats(const Merits& other) const {
     const bool comparable = picture().digest != 0 && other.picture().digest != 0;
+    // A muxer whose audio lags has more bytes after its last picture, and yet may have less audio.
+    const auto end = picture().audio_end;
+    const auto other_end = other.picture().audio_end;
+    if (comparable && picture().digest == other.picture().digest && !closed && !other.closed && end &&
+        other_end && std::abs(*end - *other_end) > 2 * kRounding)
+      return *end > *other_end;
     const bool same = comparable && picture().digest == other.picture().digest &&
                       picture().audio == other.picture().audio && size() == other.size();
     return !(same && !other.leads_on) && score(comparable) > other.score(comparable);

@@ -100,6 +100,11 @@ std::vector<Picture> PictureIndex::pictures() const {
   for (const AccessUnit& unit : StreamReader{reader_}.flush()) {
     if (unit.pid == reader_.video_pid()) finish(all, unit);
   }
+  for (const auto& [pid, track] : others_) {
+    if (all.empty() || !track.next_dts) continue;
+    Picture& last = all.back();
+    last.audio_end = std::max(last.audio_end, std::optional{ticks_between(last.dts, *track.next_dts)});
+  }
   return all;
 }
 

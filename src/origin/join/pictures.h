@@ -36,6 +36,8 @@ struct Picture {
   std::int64_t coded_bytes = 0;
   std::uint64_t audio = 0;      // Of the first bytes of the first PES packet of audio that begins here.
   std::int64_t audio_lead = 0;  // That packet's timestamp, less the picture's.
+  // Of a stream's last picture: where its AAC ends, less the picture's timestamp.
+  std::optional<std::int64_t> audio_end;
 
   int carry = 0;  // If its PES packet begins with the end of the picture before: how far into that it begins.
   bool keyframe = false;
