@@ -32,3 +32,5 @@ The room was not measured without the quick yield. In both runs with 0.57, the p
 
 **Cost and limits.** A viewer behind such a buffer uploads 15% less. The buffer stays unknown where the probes happen to fit into it, which is under 1% of the
 real runs, and 1 or 2 of 20 simulated lines with distant neighbors. One hiccup of 25 ms disproves it until the viewer restarts.
+With 200 viewers and one seed (simulated), `jitter` gives the same figures as before, and `homes` decodes in 723 ms at p99, against 729, with 3.0% bad minutes against 2.5%.
+Three changes to servers also lie between those two runs.
