@@ -55,3 +55,27 @@ In 1 of 16 runs, `watch_page` waited in vain for a call to cross two trackers. T
 `page_ladder_faults` allows a failover 3 s, and it usually costs 0.5 to 1.5 s. In 2 of 17 runs, the page on the HTTP stream lost exactly one keyframe interval more than the page in the mesh.
 Its log showed the new origin's pieces without their keyframe. An edge puts segments in order, but after a jump in the numbers it took whichever it had verified first, and a keyframe is the slowest.
 Now anything but a keyframe waits 200 to 600 ms after a jump. The loss came in none of 19 runs. The price is that an exact splice reaches the HTTP stream 200 ms later, which the page's buffer hides.
+
+## Pictures that the HTTP stream lost at a switchover
+
+A planned switchover must cost nothing. At a load of 130, the page on the HTTP stream lost 5, 8 and 32 pictures in 3 of 14 runs of `page_ladder_faults`.
+The archives showed that each loss was as long as the way from the switchover to the next keyframe.
+
+A rung's serials are meant to go on at a switchover. A plain client that logged them saw them jump in about half of all switchovers:
+the old origin's last note comes over the copy link, the news that it has stepped down overtakes it, and an appointed origin took no more notes.
+The edge mistook the jump for a restart. It waited only 200 ms for a late piece, and not at all before a keyframe. After a jump of under 256 it waited 1.5 s for nothing.
+
+- An origin takes notes until it has published.
+- The edge counts what is missing in segment numbers too, since a note can still be late.
+- `RepeatFilter` takes the very next number for no repeat. It would have dropped a keyframe that followed such a jump. That was found by reading.
+
+Stopping an origin or an edge for 0.1 to 1.1 s lost nothing in 30 switchovers, and neither did 60 that were aimed at a keyframe.
+Dropping one origin's large datagrams to the edge for 0.8 s did:
+
+| 20 switchovers, real processes | Serials jumped | A stream lost segments | Oldest piece on arrival |
+| --- | --- | --- | --- |
+| Before | 11 | 3 | 2.3 s |
+| After | 0 | 0 | 1.2 s |
+
+With no jump left, these runs show only the first rule's gain. Each of the three has a test on virtual time that fails without it.
+A fourth failure of the 14 is not explained by this: the page in the mesh froze twice within the first second, before it played any of the new origin's video, and lost nothing.

@@ -113,6 +113,17 @@ TEST_F(Pieces, ARungWhoseSerialsAreFarAheadIsNoNewRun) {
   EXPECT_FALSE(filter.repeats(picture(5001, 1)));
 }
 
+TEST_F(Pieces, TheVeryNextSegmentIsNoRepeatThoughTheSerialsJump) {
+  Bytes picture{0x47, 0x41, 0, 0x10, 0, 0, 1, 0xe0, 0, 0, 0x80, 0x80, 5, 0x21, 0, 1, 0, 1};
+  picture.resize(50 * 188);
+  packer.add(now, {.id = 5000, .born = EventTime{50s}}, {picture.size(), picture, true});
+  RepeatFilter filter;
+  filter.note_played(next());
+  serial = 5000;
+  add(5001, 50, true);
+  EXPECT_FALSE(filter.repeats(next()));
+}
+
 TEST_F(Pieces, APictureBehindAChunkMarkIsToldFromOneThatWasShown) {
   const auto switch_point = [&](SegmentId id, Duration born, std::uint8_t content) {
     Bytes tables(2 * 188);

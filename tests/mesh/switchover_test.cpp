@@ -78,6 +78,14 @@ TEST_F(LadderSwitchover, TheRetiredOriginPushesOneUnbrokenStream) {
   EXPECT_TRUE(std::ranges::equal(by_first_.back().whole(), by_second_.back().whole()));
 }
 
+TEST_F(LadderSwitchover, SerialsGoOnThoughTheAppointmentOvertakesTheLastNote) {
+  first_.retire(now_);
+  appoint(second_, {2, first_.last_number() + 1});
+  tell(first_, second_);
+  publish(second_);
+  EXPECT_EQ(by_second_.at(0).header().id, by_first_.back().header().id + 1);
+}
+
 TEST_F(LadderSwitchover, SerialsJumpIfThePredecessorMayHaveSignedMore) {
   hand_over(5);
   publish(second_);

@@ -289,6 +289,25 @@ TEST_F(HttpLadder, ChangesRungAtASwitchPointWhicheverRungComesFirst) {
   EXPECT_EQ(client->pieces, "1:100 1:101 1:102 1:103 2:104 2:106 1:108 ");
 }
 
+TEST_F(HttpLadder, GoesOnAtOnceWhereOnlyTheSerialsJump) {
+  const auto client = open();
+  add(1, {100, 101});
+  serials_[1] += 90;
+  add(1, {102});
+  EXPECT_EQ(client->pieces, "1:100 1:101 1:102 ");
+}
+
+TEST_F(HttpLadder, WaitsForLatePiecesWhereOnlyTheSerialsJump) {
+  const auto client = open();
+  add(1, {5000, 5001});
+  serials_[1] = 5003;
+  add(1, {5004});
+  wait(1s);
+  serials_[1] = 5001;
+  add(1, {5002, 5003});
+  EXPECT_EQ(client->pieces, "1:5000 1:5001 1:5002 1:5003 1:5004 ");
+}
+
 TEST_F(HttpLadder, StaysInItsRungWhileTheOtherDoesNotCome) {
   const auto client = open("rung=low");
   add(2, {100});

@@ -69,7 +69,10 @@ const Window::Entry* Window::find_keyframe(SegmentId id) const {
 
 bool Window::is_due(Instant now, SegmentId serial, const Entry& entry) const {
   if (!last_serial_ || entry.body->resumes() || now - entry.added >= kPatience) return true;
-  const SegmentId gap = serial - *last_serial_ - 1;
+  SegmentId gap = serial - *last_serial_ - 1;
+  // At a switchover a rung's serials may jump while the numbers go on, and then those tell what is missing.
+  if (!released_.empty() && entry.id >= released_.back().end)
+    gap = std::min(gap, entry.id - released_.back().end);
   if (gap <= kLongestGap) return gap == 0;
   if (entry.keyframe || entry.body->header().size == 0 || released_.empty()) return true;
   const Duration missing = entry.born - released_.back().born;

@@ -167,7 +167,8 @@ void Origin::handle_piece_note(Instant now, ByteView encoded) {
   auto note = PieceNote::decode(encoded);
   if (!note || note->rung == kWholeStream || note->rung > ladder_.size()) return;
   OriginSwarm& swarm = swarm_for(note->rung);
-  if (!ready()) {
+  // The predecessor's last note takes another path than the news that it has stepped down, and may be slower.
+  if (!ready() || (published_ == 0 && next_knock_ == kNever)) {
     swarm.stand_by(std::move(*note));
   } else if (next_knock_ != kNever) {
     swarm.pass_on(now, announcer_.event_time(now), *note);

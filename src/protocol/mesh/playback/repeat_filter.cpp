@@ -104,6 +104,8 @@ bool RepeatFilter::begins_run(const Body& segment) const {
     const SegmentId last = rung_ == kWholeStream ? *id_ : last_number_;
     return segment.index().first - last > kLargestBurst + later / 1ms;
   }
+  // At a switchover the serials may jump while the numbers go on.
+  if (rung_ != kWholeStream && segment.index().first == last_number_ + 1) return false;
   return is_new_term(*id_, segment.header().id) ||
          (!shown_.empty() && segment.header().id - *id_ > kLargestBurst + later / kLeastSpacing);
 }
