@@ -77,6 +77,24 @@ In the ordinary seed 310000036, a rollback of etcd restored a leave that the pri
 | 140000967 | A server that was elected blind follows a gap. A lost disk leaves the same bytes. |
 | `Outages.*`, one day in 600 | A connection carries a single picture just as the encoder restarts. All pictures are tied, but the audio's seam is not proved. The bytes are right. |
 
+## Fresh runs
+
+The aim of no wrong success is missed, and a busy machine finished only 14,500 of 20,000 ordinary schedules.
+The harsh run and the first 3,000 ordinary schedules came before the fix for the leave. All came before the fix for the last audio; the simulator's stream has no audio.
+
+| Simulated run | Broke a promise | Wrong success | Out of order, and the export fails or is right | False alarm only | Other |
+| --- | --- | --- | --- | --- | --- |
+| 6,000 harsh from 200000000, before these fixes | 11 | 4 | 4 | 2 | 1 (200004232) |
+| 5,000 harsh from 300000000 | 6 | 2 (300002211, 300004208) | 1 | 3 | 0 |
+| 14,500 ordinary from 310000000 | 2 | 0 | 0 | 1 | 1 (the leave) |
+
+All six wrong successes are of the first kind in the table below. The rates before and after do not differ measurably, since the kinds that were mended are rarer than that one.
+In 200004232, a hung disk stored its backlog 20 ms before a server with an empty disk took over, so no packet could have told of it.
+
+On real processes, 60 random days ran with 20 fresh seeds, half by SRT, at a load of 100 to 200. One failed, and is not traced.
+The encoder's RTMP line to the primary was cut 8 s after that to the standby had come back. The picture stood for 6.3 s, and the export repeated 2.6 s, named the seam and failed.
+The guess is that the standby's input was still too late to be tied. Two repeats, one of them before these fixes, did not show it, and the first run had kept no files.
+
 ## What has no fix
 
 These add to [the earlier table](traces-of-lost-terms.md#what-has-no-fix).
