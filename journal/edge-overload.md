@@ -54,3 +54,22 @@ Simulated: two edges of 80 Mbit/s, one quality, and 100 viewers who upload nothi
 
 After HTTP streams began at older keyframes, 12 of 24 runs broke. In two traced runs, joiners' backlogs overfilled the line, `ServerRate` cut its rate, and a borrower was evicted.
 Subtracting the backlogs (the measured rate of HTTP less the booked one) from the streams' bandwidth left 7 of 24. It was not kept: that is within the noise, and its effect on a ladder was not measured.
+
+## On a quiet machine, with one and eight cores
+
+Three runs each at 0f580e9c, on 32 cores (AMD EPYC).
+
+| Cores | Offered | Began | Played on | The edge's cores |
+| --- | --- | --- | --- | --- |
+| 1 | 350 phones | 200; 187; 199 | all | 0.65 to 0.71 |
+| 8 | 2,800 phones | 1,274; 1,210; 1,265 | 1,267; 1,205; 1,260 | 5.1 to 5.4 |
+| 1 | 450 streams | 449; 430; 255 | all | 0.43 to 0.60 |
+| 8 | 3,600 streams | 2,657; 2,674; 2,507 | all | 4.4 to 4.5 |
+| 1 | 600 streams | 260; 101; 67 | all | 0.58 to 0.72 |
+| 1 | 900 streams | 81; 62; 68 | all | 0.64 to 0.69 |
+
+By the medians, eight cores carry 6.3 times the phones of one, and 6.2 times the streams. The aim was six. With 3,600 streams the clients took 22 of their 24 cores. On eight cores, 5 to 7 admitted phones fell below 90% of the video.
+
+**Beyond its limit, an edge admits ever fewer HTTPS streams.** With 1,500 offered it was 42 to 56. The clients had cores to spare at 600, and mostly none at 900 and 1,500.
+The likely cause is that `Coordinator` charges all of the web server's busy time to the streams, and so also the TLS handshakes of those whom it refuses. In a profile, libcrypto had 38% of the edge's time.
+These clients open a new connection for each try, where a browser may keep its own. This is not mended. Leaving handshakes out of that price is the first thing to try.

@@ -45,8 +45,18 @@ Times are from the click to the picture, in ms: median / worst.
 The second run mistook some pictures of the looped clip, so only its medians mean anything. The third changed two things, and their gains were not measured apart.
 All three had the fault with held requests that is described below.
 
-**The final code has no figure for three hours, so the aim is not shown to be met.** One try stopped because the benchmark took the clip's loop for 21 ms too long. The archive
-showed that the page's picture was right. In the next, a click on the timeline gave no `input` event, and the cause was not found.
+Two tries at three hours then stopped. In one, the benchmark took the clip's loop for 21 ms too long. In the other, a click on the timeline gave no `input` event:
+**Chromium ignores a click on a slider's thumb**, which covers minutes of such an event. The thumb now lets a mouse's click through, and the benchmark's second click aims at it.
+
+Three hours, with 20 seeks a run, on a quiet machine at 0f580e9c: median / 90% / worst.
+
+| Run | From the archive | From the edge's cache |
+| --- | --- | --- |
+| 1 | 587 / 980 / 1,173 | 573 / 874 / 912 |
+| 2 | 867 / 1,073 / 1,110 | 674 / 843 / 879 |
+| 3 | 776 / 1,003 / 1,092 | 656 / 930 / 934 |
+
+**Every seek to a slice that the edge holds meets the aim. Of those that go on to the origin, 80 ms further, about one in ten takes up to 1.2 s.**
 
 ## Crowds
 
@@ -56,7 +66,7 @@ showed that the page's picture was right. In the next, a click on the timeline g
 | `bench/rewind_crowd.mjs`: 333 rewind beside 667 real live clients, at 600 kbit/s, all on eight busy cores | The crowd got 6,327 slices, and playing takes 4,995. No live client stalled or played a wrong byte. There were 2 skips, and the 99th percentile of age was 3,470 ms |
 | The same with `CROWD=0`, on a calmer machine | No skip, and 2,710 ms |
 
-Each is one run. Whether the crowd or the machine caused the two skips is not known. The rewinders are scripts that ask as a page does.
+Each is one run. On a quiet machine, three more runs with the 333 rewinders had no skip, stall or wrong byte among the 667, and a 99th percentile of 1,980 ms at most. So the two skips were most likely the busy machine's. The rewinders are scripts that ask as a page does.
 
 ## Wrong guesses
 
