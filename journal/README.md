@@ -7,17 +7,17 @@ code of its day, and names the commit. Begin with [lanes](lanes.md), [breaks](br
 | --- | --- |
 | The idea | [coding](coding.md), [lanes](lanes.md), [solver](solver.md), [strategies](strategies.md), [what mixing and flow are worth](ablations.md) |
 | Failure | [breaks](breaks.md), [standbys](standbys.md), [liveness](liveness.md), [repair](repair.md), [one way to fetch](one-way.md), [narrow downlinks](narrow-downlinks.md), [lost time](lost-time.md) |
-| Upload | [uplink](uplink.md), [the surplus](surplus.md), [a server's line](server-line.md), [shedding](shedding.md), [shed with room to spare](shed-with-room.md), [overload](overload.md), [relay](relay.md), [crowds](crowds.md), [placement](placement.md) |
-| Watching | [start](start.md), [the cold start](cold-start.md), [playout](playout.md), [repeats](repeats.md), [delay](delay.md), [player](player.md), [a crowd's first picture](quick-start.md), [rewind](rewind.md) |
+| Upload | [uplink](uplink.md), [the surplus](surplus.md), [a server's line](server-line.md), [shedding](shedding.md), [shed with room to spare](shed-with-room.md), [overload](overload.md), [relay](relay.md), [crowds](crowds.md), [placement](placement.md), [short buffers](short-buffers.md) |
+| Watching | [start](start.md), [the cold start](cold-start.md), [playout](playout.md), [repeats](repeats.md), [delay](delay.md), [player](player.md), [a crowd's first picture](quick-start.md), [rewind](rewind.md), [a held-up thread](held-up-thread.md) |
 | Browsers | [data channels](data-channels.md), [browsers that relay](browser-uplink.md), [simulated browsers](simulated-browsers.md), [a crowd at the trackers](browser-crowd.md), [their opening crowd](browser-opening.md), [spreading them](spreading.md), [what a fan expects](fans.md), [the safety net](safety-net.md) |
 | Attacks | [poison](poison.md), [liars](liars.md), [takers](takers.md), [lies to the ledger](ledger.md), [hearsay](hearsay.md), [tickets](tickets.md), [admission](admission.md), [strangers](strangers.md) |
 | The origin | [ingest](ingest.md), [cutting](cutting.md), [stalled encoders](stalled-encoders.md), [archive](archive.md), [one archive](one-archive.md), [whole exports that fail](false-failures.md), [numbering](numbering.md), [a standby origin](standby-origin.md), [fit servers](fit-servers.md), [rarer takeovers](last-takeovers.md), [the badge](verdict.md) |
-| Input | [the stream reader](stream-reader.md), [RTMP](rtmp-remuxing.md), [SRT's senders](srt-senders.md), [late input](lag.md), [the page's demuxer](page-demuxer.md), [HLS numbers](hls-numbers.md), [transcoding](transcoding.md), [wrong answers](input-answers.md), [cues](cues.md), [WHIP](whip.md) |
-| The recording | [stored identity](stored-identity.md), [whole inputs](whole-inputs.md), [joining on proof](joining-on-proof.md), [sealed runs](sealed-runs.md), [one copier](one-copier.md), [one publisher](one-publisher.md), [timestamps at a takeover](timestamps-at-a-takeover.md), [mending the joiner](mending-the-joiner.md), [ranges of numbers](number-ranges.md), [traces of lost terms](traces-of-lost-terms.md) |
+| Input | [the stream reader](stream-reader.md), [RTMP](rtmp-remuxing.md), [SRT's senders](srt-senders.md), [late input](lag.md), [the page's demuxer](page-demuxer.md), [HLS numbers](hls-numbers.md), [transcoding](transcoding.md), [wrong answers](input-answers.md), [cues](cues.md), [WHIP](whip.md), [Chromium's HLS start](chromium-hls-start.md) |
+| The recording | [stored identity](stored-identity.md), [whole inputs](whole-inputs.md), [joining on proof](joining-on-proof.md), [sealed runs](sealed-runs.md), [one copier](one-copier.md), [one publisher](one-publisher.md), [timestamps at a takeover](timestamps-at-a-takeover.md), [mending the joiner](mending-the-joiner.md), [ranges of numbers](number-ranges.md), [traces of lost terms](traces-of-lost-terms.md), [blind starts](blind-starts.md) |
 | Collapses | [places](places.md), [a server's CPU](loop-rate.md), [the wider sweep](wide-sweep.md), [a browser's lines](browser-lines.md) |
 | A large audience | [edges](edges.md), [the first picture](first-picture.md), [a backup edge](backup-edge.md), [an edge's uplink](lending.md), [an edge's overload](edge-overload.md), [tickets across servers](seats.md), [the page's model](page-model.md), [the arena's collapse](arena-collapse.md), [the page's buffer](page-buffer.md), [its bitrate and cost](arena-economy.md), [real clients](real-clients.md), [stages](stages.md) |
-| Several qualities | [the ladder](ladder.md), [switching](switching.md), [at edges](edge-ladder.md), [in the page](page-ladder.md), [in HLS](hls-ladder.md), [steps down](step-down.md) |
-| Plumbing | [CI](ci.md), [the HTTP server](http-server.md), [links](links.md), [wire](wire.md), [event loop](event-loop.md), [CPU](cpu.md), [the HTTP API](http-api.md) |
+| Several qualities | [the ladder](ladder.md), [switching](switching.md), [at edges](edge-ladder.md), [in the page](page-ladder.md), [in HLS](hls-ladder.md), [steps down](step-down.md), [a long queue](long-queue.md) |
+| Plumbing | [CI](ci.md), [the HTTP server](http-server.md), [links](links.md), [wire](wire.md), [event loop](event-loop.md), [CPU](cpu.md), [the HTTP API](http-api.md), [a server that is behind the API](api-behind.md), [a first use of the manual](first-use.md) |
 | The lab | [checking](checking.md), [simulator](simulator.md), [real homes](true-lab.md), [sweep](sweep.md), [the last five](last-five.md), [unseen seeds](unseen-seeds.md), [fresh seeds at the end](smooth-figures.md), [tuning](tuning.md) |
 | Bugs | [each bug that was mended](bugs/README.md), [the check of the promises](checks.md), [tests that were changed](changed-tests.md) and [later ones](changed-tests-2.md), [a check of edges and the new recording](checks-2.md), [a check of ladders and the export](checks-3.md), [a check of rewind and the API](checks-4.md) |
-| Results | [baseline](baseline.md), [measurements](measurements.md), [real machines](real-machines.md), [audit](audit.md), [second audit](audit-2.md), [rivals](rivals.md) |
+| Results | [baseline](baseline.md), [measurements](measurements.md), [real machines](real-machines.md), [audit](audit.md), [second audit](audit-2.md), [rivals](rivals.md), [the first large simulations](scale.md), [spares](spares-curve.md), [simulations at full size](full-size.md), [the arena on real machines](arena-machines.md), [a million at the top](million.md), [the soak](soak.md) |
