@@ -92,6 +92,7 @@ class Crowd {
       const auto received = socket_.receive(buffer);
       if (!received) return false;
       const std::size_t index = received->first - first_ip_;
+      if (index >= joiners_.size()) continue;  // It was meant for an earlier owner of the port.
       const Instant now = host_now();
       note_introduced(index, now, received->second);
       joiners_[index].client.handle_datagram(now, {tracker_, received->second, now});

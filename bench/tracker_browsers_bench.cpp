@@ -124,6 +124,7 @@ class Crowd {
     for (int i = 0; i < 256; ++i) {
       const auto received = socket_.receive(buffer);
       if (!received) return false;
+      if (received->first - first_ip_ >= tabs_.size()) continue;  // For an earlier owner of the port.
       counts.bytes += std::ssize(received->second) + trial_.tracker.header_bytes();
       tabs_[received->first - first_ip_].browser.handle_datagram(host_now(), received->second);
       turn(received->first - first_ip_, host_now(), false);

@@ -43,3 +43,12 @@ At 00ecd090 the real-time pass took 600 s. Its 59 sanitized scripts took 2,101 o
 So the rule is turned round: a script runs under the sanitizers in CI only if it is on a list, which has 25.
 The CDN fallback, `export --site` and the backup edge are among what they leave out. A new script then costs one run, not two. `make sanitize` runs them all. No limit, seed or workload changed.
 Each run of a real-time test is also a chance of a failure by luck, and that weighed in the choice.
+
+## Failures by chance
+
+The plain real-time pass ran 12 times in a row on a machine at a load of over 100, on changing code. Three runs had one failure each: `watch_page` and `page_menus`
+([a held-up thread](held-up-thread.md)), and `hls_ladder` ([Chromium's HLS start](chromium-hls-start.md)). The first was probably a stalled disk, so `make test` now calls `sync` before that pass.
+Load does not find everything: [`bbr_20ms`](short-buffers.md) failed only on a quiet machine.
+
+In the next full run `tracker_bench` crashed. Its sockets take datagrams for every loopback address, and it used that address as an index. So one stray datagram,
+sent to an earlier owner of the port, was enough. Injected strays crashed both tracker benchmarks, and now crash neither.
