@@ -5,7 +5,7 @@ code of its day, and names the commit. Begin with [lanes](lanes.md), [breaks](br
 
 | About | Entries |
 | --- | --- |
-| The idea | [coding](coding.md), [lanes](lanes.md), [solver](solver.md), [strategies](strategies.md), [what mixing and flow are worth](ablations.md) |
+| The idea | [coding](coding.md), [lanes](lanes.md), [solver](solver.md), [strategies](strategies.md), [what mixing and flow are worth](ablations.md), [bridging](bridging.md) |
 | Failure | [breaks](breaks.md), [standbys](standbys.md), [liveness](liveness.md), [repair](repair.md), [one way to fetch](one-way.md), [narrow downlinks](narrow-downlinks.md), [lost time](lost-time.md) |
 | Upload | [uplink](uplink.md), [the surplus](surplus.md), [a server's line](server-line.md), [shedding](shedding.md), [shed with room to spare](shed-with-room.md), [overload](overload.md), [relay](relay.md), [crowds](crowds.md), [placement](placement.md), [short buffers](short-buffers.md) |
 | Watching | [start](start.md), [the cold start](cold-start.md), [playout](playout.md), [repeats](repeats.md), [delay](delay.md), [player](player.md), [a crowd's first picture](quick-start.md), [rewind](rewind.md), [a held-up thread](held-up-thread.md) |
