@@ -8,17 +8,17 @@ and every 20 s a native viewer, each from a new address. Half of them crash. Six
 
 ## What it found
 
-At 11a6cebe, 88 minutes into a run of two hours, with 18 handovers and 17 restarts of an edge. The figures are each quarter's median of anonymous memory, in MB.
+At 11a6cebe, in two hours with 24 handovers and 23 restarts of an edge. The figures are each quarter's median of anonymous memory, in MB.
 
 | | 1 | 2 | 3 | 4 |
 | --- | --- | --- | --- | --- |
-| The origin that edges ask for the past | 503 | 607 | 639 | **750** |
-| The other origin | 230 | 232 | 233 | 236 |
-| The edge that is never restarted | 317 | 360 | 366 | **368** |
-| A native viewer | 2.6 | 2.6 | 2.7 | 2.7 |
-| etcd | 25 | 51 | 78 | **105** |
+| The origin that edges ask for the past | 509 | 616 | 717 | **749** |
+| The other origin | 231 | 233 | 236 | 237 |
+| The edge that is never restarted | 333 | 363 | 368 | 365 |
+| A native viewer | 2.6 | 2.7 | 2.7 | 2.7 |
+| etcd | 30 | 67 | 102 | **125** |
 
-Descriptors stayed level, and no step failed. All 1,044 clients that left a record played, without a stall or a skip. Twelve of them, all in visits during an edge's restart, waited up to 11 s to start.
+Descriptors stayed level, and no step failed. In the first 88 minutes, all 1,044 clients that left a record played, without a stall or a skip. Twelve of them, all in visits during an edge's restart, waited up to 11 s to start.
 
 The first origin grew in steps, one at each crowd of rewinders, although its cache of 256 MB was full. Its memory lay in a dozen of glibc's heaps. Each slice is fetched on a new thread,
 which takes any heap, and the cache kept that thread's buffer. So the cache moved among the heaps, and each heap kept its own peak.
