@@ -2,3 +2,36 @@
 
 **Question.** Does today's mesh keep its promises with 200,000 viewers in the finals, 40,000 in a flash crowd, and 20,000 in the arena?
 Beside other work the last two got one core each, and would have taken one to two hours. So they need one 32-core machine to themselves.
+
+All runs are of 927c8b67, on an AMD EPYC VM with 64 GB.
+
+## Simulated
+
+**`flash.toml` with 40,000 viewers kept every promise** (seed 9413, 51 minutes of CPU). Nothing was missed. It played 638 ms behind in the median and 1,393 at p99,
+and started in 893 and 1,973 ms. 4.5% of minutes were bad, the overhead was 17.3%, and the origin sent 0.28%.
+
+**`finals.toml` with 200,000 viewers did not finish** (seed 9411). It held 45 GB, where ced8d94 needed 17. It had reached 92 of its 150 s after 20 minutes on 20 threads.
+The machine was lost soon after, most likely for want of memory at the crowd of 100 s. The run needs about 35 minutes, and should be given 128 GB.
+
+`arena.toml` with 100,000 viewers was not tried, since 20,000 take 16 GB.
+
+## 1,000 real processes, against 014d2145
+
+The two versions ran in turn, on a quiet machine of 32 cores. Each was judged by its own lab, and every promise held. Times are p50 / p99 in ms.
+
+| Scenario, seed | Version | Decode | Play | Start | Clean, % | Overhead, % | CPU, % of a core |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Finals, 9421 | old | 225 / 347 | 555 / 795 | 752 / 1,842 | 99.9 | 17.0 | 2.21 |
+| | new | 223 / 342 | 551 / 1,180 | 756 / 2,230 | 99.8 | 17.0 | 2.26 |
+| Finals, 9422 | old | 232 / 348 | 564 / 982 | 744 / 2,149 | 99.4 | 17.0 | 2.13 |
+| | new | 231 / 348 | 576 / 789 | 752 / 1,980 | 99.9 | 17.1 | 2.23 |
+| Finals, 9423 | old | 230 / 341 | 550 / 1,220 | 742 / 1,966 | 99.6 | 17.0 | 2.20 |
+| | new | 227 / 341 | 540 / 757 | 750 / 1,875 | 99.6 | 16.9 | 2.26 |
+| Homes, 9431 | old | 313 / 837 | 1,805 / 2,075 | 1,783 / 3,581 | 33.4 | 17.5 | 2.16 |
+| | new | 305 / 823 | 1,805 / 2,073 | 1,874 / 3,605 | 97.9 | 17.3 | 2.20 |
+| Homes, 9432 | old | 344 / 1,025 | 1,806 / 2,318 | 1,808 / 3,564 | 89.5 | 19.7 | 2.21 |
+| | new | 303 / 785 | 1,805 / 1,978 | 1,764 / 3,596 | 94.9 | 17.5 | 2.24 |
+| Homes, 9433 | old | 294 / 800 | 1,805 / 2,002 | 1,803 / 3,403 | 98.0 | 17.4 | 2.18 |
+| | new | 299 / 803 | 1,805 / 2,011 | 1,787 / 3,399 | 98.4 | 17.2 | 2.24 |
+
+So the mesh without edges is no faster, and a viewer takes 2 to 3% more CPU. The new finals on seed 9423 had a viewer with 21 neighbors, so by the contract that run's figures do not count.
