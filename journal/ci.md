@@ -52,3 +52,7 @@ Load does not find everything: [`bbr_20ms`](short-buffers.md) failed only on a q
 
 In the next full run `tracker_bench` crashed. Its sockets take datagrams for every loopback address, and it used that address as an index. So one stray datagram,
 sent to an earlier owner of the port, was enough. Injected strays crashed both tracker benchmarks, and now crash neither.
+
+The full run after that failed `safety_net`: a named relay that was restarted got no video for 30 s, so the viewer that it should displace was never shed. **The cause was not found.**
+Over 200 further restarts passed. At the story's 1,900 kbit/s, one lane of the origin has at times only one of the two places that the story needs, and at 2,050 it has both.
+That looked like the cause, but at 1,700 and 1,800 the viewer was shed in 32 of 32 runs. So the story is unchanged.
