@@ -13,6 +13,15 @@ and started in 893 and 1,973 ms. 4.5% of minutes were bad, the overhead was 17.3
 **`finals.toml` with 200,000 viewers did not finish** (seed 9411). It held 45 GB, where ced8d94 needed 17. It had reached 92 of its 150 s after 20 minutes on 20 threads.
 The machine was lost soon after, most likely for want of memory at the crowd of 100 s. The run needs about 35 minutes, and should be given 128 GB.
 
+**`arena.toml` with 20,000 viewers misses promise 3, and the limit of 20 neighbors.** The other promises held. A run took about 280 minutes of CPU. A third seed was stopped to save memory.
+
+| Seed | Broke promise 3 | Bad minutes; worst class | Start p50 / p99, ms | Behind, p50 | kbit/s | Servers | Neighbors |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 9412 | 1,989 | 14.4%; 36% | 871 / 4,061 | 2.0 s | 1,793 | 31% | 28 |
+| 9414 | 102 | 2.1%; 5.8% | 870 / 2,265 | 1.8 s | 1,894 | 30% | 26 |
+
+So the excess of neighbors in [real runs](arena-machines.md) is probably the mesh's, and not only their way of counting.
+
 `arena.toml` with 100,000 viewers was not tried, since 20,000 take 16 GB.
 
 ## 1,000 real processes, against 014d2145
