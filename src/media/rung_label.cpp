@@ -1,0 +1,51 @@
+#include "media/rung_label.h"
+
+#include <fmt/format.h>
+
+#include <set>
+#include <sstream>
+
+#include "base/ladder.h"
+
+namespace mixcast {
+namespace {
+
+constexpr std::uint8_t kTag = 0xe4;
+constexpr std::string_view kMagic = "mxrg";
+
+std::vector<std::string> names_in(ByteView descriptors) {
+  for (ByteView rest = descriptors; rest.size() >= 2 && rest.size() >= 2U + rest[1];
+       rest = rest.subspan(2 + rest[1])) {
+    const std::string text{rest.begin() + 2, rest.begin() + 2 + rest[1]};
+    if (rest[0] != kTag || !text.starts_with(kMagic)) continue;
+    std::vector<std::string> names;
+    std::istringstream words{text.substr(kMagic.size())};
+    for (std::string name; words >> name;) names.push_back(name);
+    return names;
+  }
+  return {};
+}
+
+}  // namespace
+
+Bytes rung_label(std::span<const std::string> names) {
+  const std::string text = fmt::format("..{}{}", kMagic, fmt::join(names, " "));
+  Bytes label{text.begin(), text.end()};
+  label[0] = kTag;
+  label[1] = static_cast<std::uint8_t>(label.size() - 2);
+  return label;
+}
+
+std::vector<std::string> labelled_rungs(std::span<const ElementaryStream> videos) {
+  for (const ElementaryStream& video : videos) {
+    std::vector<std::string> names = names_in(video.descriptors);
+    // An encoder may send anything, and names become folders and URLs.
+    const std::set<std::string_view> distinct{names.begin(), names.end()};
+    if (names.size() == videos.size() && distinct.size() == names.size() &&
+        !distinct.contains(kAudioRungName) && std::ranges::all_of(names, is_rung_name))
+      return names;
+  }
+  return {};
+}
+
+}  // namespace mixcast
