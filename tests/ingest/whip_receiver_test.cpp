@@ -40,10 +40,10 @@ class WhipReceiver : public ::testing::Test {
         now, rtp(type, kFirstSequence + index, (number - 5) * 3600, parts[index % 3], index % 3 == 2));
   }
 
-  void report(PayloadType source, std::uint64_t seconds, std::uint32_t timestamp) {
+  void report(PayloadType source, std::uint64_t seconds, std::uint32_t timestamp, Duration late = 0s) {
     Bytes packet{0x80, 200, 0, 6};
     put(packet, 4, source);
-    put(packet, 8, seconds << 32);
+    put(packet, 8, (seconds << 32) + (std::uint64_t{1} << 32) * (late / 1ms) / 1000);
     put(packet, 4, timestamp);
     put(packet, 8, 0);
     receiver.handle_rtcp(now, packet);
@@ -55,6 +55,7 @@ class WhipReceiver : public ::testing::Test {
     const auto frames = receiver.poll_frames(now);
     for (const Receiver::Frame& frame : frames.value()) {
       if (frame.is_video) pictures.push_back(frame.bytes.back());
+      if (!frame.is_video && audio_time != 0s) audio_steps.push_back(frame.time - audio_time);
       (frame.is_video ? picture_time : audio_time) = frame.time;
     }
     std::vector<int> asked;
@@ -66,6 +67,34 @@ class WhipReceiver : public ::testing::Test {
     return asked;
   }
 
+  void send_picture() {
+    for (const Bytes& part : {Bytes{0x67, 1}, Bytes{5, 0x88}})
+      receiver.handle_rtp(now, rtp(kVideo, video_packets++, 3600 * sent_pictures, part, part[0] == 5));
+    ++sent_pictures;
+  }
+
+  void send_sound() {
+    receiver.handle_rtp(now, rtp(kAudio, sent_sounds, 1920 * sent_sounds, {1}));
+    ++sent_sounds;
+  }
+
+  // Each 40 ms, a picture and a packet of sound.
+  void stream(Duration span, bool with_video = true, bool with_audio = true) {
+    for (const Instant end = now + span; now < end; advance(40ms)) {
+      if (with_video) send_picture();
+      if (with_audio) send_sound();
+    }
+  }
+
+  void report_both(Duration video_late = 0s, Duration audio_late = 0s) {
+    report(kVideo, 0, 3600 * sent_pictures, now.time_since_epoch() + video_late);
+    report(kAudio, 0, 1920 * sent_sounds, now.time_since_epoch() + audio_late);
+  }
+
+  int video_packets = 0;
+  int sent_pictures = 0;
+  int sent_sounds = 0;
+  std::vector<Duration> audio_steps;
   Instant now{1h};
   Receiver receiver{now,
                     {.sections = {{.kind = "video", .payload_type = kVideo, .rtx_payload_type = kRtx},
@@ -112,8 +141,89 @@ TEST_F(WhipReceiver, SenderReportsPutAudioThatCameLateBesideItsPicture) {
   report(kVideo, 100, -5 * 3600);
   report(kAudio, 101, 7000 + 48'000);
   receiver.handle_rtp(now, rtp(kAudio, 2, 7960, {1}));
+  for (const int index : {3, 4, 5}) send(index);
   advance(20ms);
-  EXPECT_EQ(audio_time - picture_time, 20ms);
+  EXPECT_EQ(audio_time - picture_time, 20ms - 40ms);
+  EXPECT_THAT(audio_steps, ElementsAre(20ms));
+}
+
+TEST_F(WhipReceiver, SoundWhoseClockStoodResumesBesideThePicture) {
+  for (const Duration mute : {400ms, 2000ms, 5000ms, 60'000ms}) {
+    for (const bool with_video : {true, false}) {
+      stream(1s);
+      report_both();
+      stream(mute, with_video, false);
+      if (!with_video) sent_pictures += static_cast<int>(mute / 40ms);
+      audio_steps.clear();
+      stream(400ms);
+      EXPECT_EQ(audio_time, picture_time);
+      ASSERT_EQ(audio_steps.size(), 10);
+      EXPECT_EQ(audio_steps.front(), mute + 40ms);
+    }
+  }
+}
+
+TEST_F(WhipReceiver, SoundThatWasOnlyHeldUpKeepsItsPlace) {
+  stream(1s);
+  stream(2s, true, false);
+  while (sent_sounds < sent_pictures) send_sound();
+  stream(1s);
+  stream(2s, false, false);  // From here on the line is 2 s longer.
+  stream(1s);
+  EXPECT_EQ(audio_time, picture_time);
+  EXPECT_THAT(audio_steps, ::testing::Each(40ms));
+}
+
+TEST_F(WhipReceiver, ReportsThatAreStampedLateMoveNothing) {
+  for (int second = 1; second <= 60; ++second) {
+    stream(1s);
+    report_both(second % 3 == 0 ? 120ms : 5ms, second % 7 == 0 ? 90ms : 10ms);
+    EXPECT_EQ(audio_time, picture_time);
+  }
+  EXPECT_THAT(audio_steps, ::testing::Each(40ms));
+}
+
+TEST_F(WhipReceiver, APictureWhoseClockStoodFollowsTheReportsAndCostsNoSound) {
+  for (int second = 0; second < 15; ++second) {
+    stream(1s, second < 4 || second > 8);
+    report_both();
+  }
+  stream(40ms);
+  EXPECT_LT(abs(audio_time - picture_time), 1ms);
+  EXPECT_THAT(audio_steps, ::testing::Each(40ms));
+}
+
+TEST_F(WhipReceiver, ReportsOfTwoClocksAreIgnored) {
+  for (int second = 0; second < 10; ++second) {
+    stream(1s);
+    report_both(0s, 1min);
+  }
+  EXPECT_EQ(audio_time, picture_time);
+}
+
+TEST_F(WhipReceiver, TheFirstPacketsAreAskedForToo) {
+  for (int index = 4; index < 12; ++index) send(index);
+  for (const int asked : advance(10ms)) {
+    if (asked < 4) send(asked, kRtx);
+  }
+  advance(10ms);
+  EXPECT_THAT(pictures, ElementsAre(0, 1, 2, 3));
+  EXPECT_FALSE(receiver.take_loss());
+}
+
+TEST_F(WhipReceiver, FirstPacketsThatNeverComeAreALoss) {
+  for (int index = 3; index < 33; ++index) send(index);
+  advance(10ms);
+  EXPECT_THAT(pictures, ElementsAre(10));
+  EXPECT_TRUE(receiver.take_loss());
+}
+
+TEST_F(WhipReceiver, ALastPictureThatIsCutShortIsALoss) {
+  for (int index = 0; index < 5; ++index) send(index);
+  advance(10ms);
+  EXPECT_FALSE(receiver.take_loss());
+  EXPECT_TRUE(receiver.poll_frames(kNever));
+  EXPECT_TRUE(receiver.take_loss());
 }
 
 TEST_F(WhipReceiver, BFramesAreRefusedByName) {

@@ -8,8 +8,8 @@
 namespace mixcast::ingest::whip {
 namespace {
 
-// The log of a session that ends at once, with this shell command in FFmpeg's place.
-std::string log_with(std::string_view converter) {
+// The log of a session that ends after `silence`, with this shell command in FFmpeg's place.
+std::string log_with(std::string_view converter, Duration silence = 0s) {
   const testing::Scratch scratch;
   const std::filesystem::path ffmpeg = scratch / "ffmpeg";
   std::ofstream{ffmpeg} << "#!/bin/sh\nexec " << converter << '\n';
@@ -22,13 +22,20 @@ std::string log_with(std::string_view converter) {
   ::testing::internal::CaptureStderr();
   Stage stage;
   const Offer offer{.sections = {{.kind = "video", .payload_type = 96}}};
-  Session{"a publisher", offer, std::move(remuxer.value()), stage.claim("a publisher", [] {})}.finish();
+  const Instant end = host_now() + silence;
+  Session{"a publisher", offer, std::move(remuxer.value()), stage.claim("a publisher", [] {})}.finish(end);
   return ::testing::internal::GetCapturedStderr();
 }
 
 TEST(WhipSession, AudioThatIsNotConvertedAtTheEndIsLogged) {
   const auto says_so = ::testing::HasSubstr("lost the last audio of a publisher");
   EXPECT_THAT(log_with("sleep 30"), says_so);
+  EXPECT_THAT(log_with("sed d"), ::testing::Not(says_so));
+}
+
+TEST(WhipSession, AnEndThatNeverCameIsLogged) {
+  const auto says_so = ::testing::HasSubstr("lost whatever a publisher sent in its last");
+  EXPECT_THAT(log_with("sed d", 14s), says_so);
   EXPECT_THAT(log_with("sed d"), ::testing::Not(says_so));
 }
 

@@ -50,7 +50,7 @@ class Endpoint {
       for (const Fd& port : ports_) receive(port, session.get());
       if (!session) continue;
       session->advance(host_now());
-      if (must_end || session->is_over()) std::exchange(session, nullptr)->finish();
+      if (must_end || session->is_over()) std::exchange(session, nullptr)->finish(host_now());
     }
   }
 

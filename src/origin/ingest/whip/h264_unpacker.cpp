@@ -12,7 +12,17 @@ constexpr int kAggregate = 24;  // STAP-A
 constexpr int kFragment = 28;   // FU-A
 constexpr std::size_t kMostPictureBytes = 16 << 20;
 
+bool is_sps(ByteView bytes) { return !bytes.empty() && Nal{false, bytes}.role() == Nal::Role::kSps; }
+
 }  // namespace
+
+bool carries_sps(ByteView payload) {
+  if (payload.empty() || (payload[0] & 0x1f) != kAggregate) return is_sps(payload);
+  for (Reader in{payload.subspan(1)}; in.remaining() > 0;) {
+    if (is_sps(in.bytes(rtc::read_be16(in)))) return true;
+  }
+  return false;
+}
 
 std::vector<H264Unpacker::Picture> H264Unpacker::add(const RtpPacket& packet) {
   std::vector<Picture> pictures;
@@ -59,6 +69,7 @@ void H264Unpacker::finish(std::vector<Picture>& pictures) {
   if (!std::exchange(has_slice_, false)) return;  // Parameter sets stay for their picture.
   Picture picture = std::exchange(open_, {});
   awaits_keyframe_ = awaits_keyframe_ && !picture.keyframe;
+  has_loss_ = has_loss_ || awaits_keyframe_;
   if (!awaits_keyframe_) pictures.push_back(std::move(picture));
 }
 
@@ -67,6 +78,7 @@ void H264Unpacker::break_off() {
   fragments_.clear();
   has_slice_ = false;
   awaits_keyframe_ = true;
+  has_loss_ = true;
 }
 
 }  // namespace mixcast::ingest::whip

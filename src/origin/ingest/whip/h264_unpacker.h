@@ -1,8 +1,12 @@
 #pragma once
 
+#include <utility>
+
 #include "origin/ingest/whip/rtp.h"
 
 namespace mixcast::ingest::whip {
+
+[[nodiscard]] bool carries_sps(ByteView payload);
 
 // Makes whole pictures of H.264's RTP packets (RFC 6184). At first, and after a loss, it waits for a
 // keyframe.
@@ -17,6 +21,9 @@ class H264Unpacker {
   // In order.
   [[nodiscard]] std::vector<Picture> add(const RtpPacket& packet);
   [[nodiscard]] bool awaits_keyframe() const { return awaits_keyframe_; }
+  // Whether it has dropped a picture, or part of one, since the last call.
+  [[nodiscard]] bool take_loss() { return std::exchange(has_loss_, false); }
+  [[nodiscard]] bool is_in_mid_picture() const { return has_slice_ || !fragments_.empty(); }
 
  private:
   // False if it is malformed.
@@ -30,6 +37,7 @@ class H264Unpacker {
   bool has_slice_ = false;
   bool has_had_sps_ = false;
   bool awaits_keyframe_ = true;
+  bool has_loss_ = false;
 };
 
 }  // namespace mixcast::ingest::whip

@@ -10,8 +10,7 @@ constexpr Duration kKeyframeInterval = 1s;
 constexpr Duration kRequestAgain = 500ms;
 constexpr Duration kArrivalsPeriod = 50ms;
 constexpr Duration kReportPeriod = 500ms;
-constexpr Duration kUnnoticedSkew = 30ms;
-constexpr Duration kMostSkew = 3s;  // Reports that say more do not come from one clock.
+constexpr Duration kFirstTime = 3s;  // The audio's encoder puts a frame before it.
 
 Section section_of(const Offer& offer, std::string_view kind) {
   const Section* section = offer.accepted(kind);
@@ -37,11 +36,11 @@ std::optional<RtpPacket> Receiver::Track::poll(Instant now, bool& has_loss) {
 }
 
 Receiver::Receiver(Instant now, const Offer& offer)
-    : began_(now - kMostSkew),
+    : began_(now - kFirstTime),
       transport_number_id_(offer.transport_number_id),
       takes_lone_feedback_(offer.takes_lone_feedback),
-      video_{section_of(offer, "video"), 90'000, RtpQueue{kVideoPatience}},
-      audio_{section_of(offer, "audio"), 48'000, RtpQueue{kAudioPatience}} {}
+      video_{LipSync::Track::kVideo, section_of(offer, "video"), 90'000, RtpQueue{kVideoPatience}},
+      audio_{LipSync::Track::kAudio, section_of(offer, "audio"), 48'000, RtpQueue{kAudioPatience}} {}
 
 void Receiver::handle_rtp(Instant now, ByteView bytes) {
   auto packet = parse_rtp(bytes, transport_number_id_);
@@ -50,7 +49,7 @@ void Receiver::handle_rtp(Instant now, ByteView bytes) {
   if (packet->transport_number) arrivals_.note(now, *packet->transport_number);
   if (packet->payload_type == video_.section.rtx_payload_type) {
     auto original = unwrap_rtx(std::move(*packet));
-    if (original && video_.reception.source()) video_.queue.add(now, std::move(*original));
+    if (original && video_.reception.source()) add(now, video_, std::move(*original));
     return;
   }
   Track& track = packet->payload_type == video_.section.payload_type ? video_ : audio_;
@@ -63,39 +62,49 @@ void Receiver::handle_rtp(Instant now, ByteView bytes) {
     last_request_ = now;  // The first keyframe is on its way.
   }
   track.reception.note(*packet);
-  track.queue.add(now, std::move(*packet));
+  if (!packet->payload.empty()) sync_.note_packet(track.kind, now, track.time_of(packet->timestamp));
+  pass_on_report(track);
+  add(now, track, std::move(*packet));
+}
+
+void Receiver::add(Instant now, Track& track, RtpPacket packet) {
+  packet.may_begin = track.kind == LipSync::Track::kAudio || carries_sps(packet.payload);
+  track.queue.add(now, std::move(packet));
 }
 
 void Receiver::handle_rtcp(Instant now, ByteView bytes) {
   for (const SenderReport& report : read_sender_reports(bytes)) {
-    for (Track* track : {&video_, &audio_}) track->reception.note(now, report);
+    for (Track* track : {&video_, &audio_}) {
+      track->reception.note(now, report);
+      pass_on_report(*track);
+    }
   }
 }
 
-void Receiver::align_audio() {
-  const auto video = video_.reception.report();
-  const auto audio = audio_.reception.report();
-  if (!video || !audio) return;
-  const Duration apart =
-      from_ms(static_cast<double>(static_cast<std::int64_t>(audio->clock - video->clock)) * 1000 / 0x1p32);
-  const Duration skew = video_.time_of(video->timestamp) + apart - audio_.time_of(audio->timestamp);
-  if (abs(skew) > kUnnoticedSkew && abs(skew) < kMostSkew) audio_.start += skew;
+void Receiver::pass_on_report(Track& track) {
+  const auto report = track.reception.report();
+  if (!report || std::exchange(track.reported, report->clock) == report->clock) return;
+  const std::uint64_t first = first_report_.emplace(first_report_.value_or(report->clock));
+  const double seconds = static_cast<double>(static_cast<std::int64_t>(report->clock - first)) / 0x1p32;
+  sync_.note_report(track.kind, from_ms(1000 * seconds), track.time_of(report->timestamp));
 }
 
 Result<std::vector<Receiver::Frame>> Receiver::poll_frames(Instant now) {
   std::vector<Frame> frames;
+  sync_.advance(now);
   while (const auto packet = video_.poll(now, has_loss_)) {
     for (H264Unpacker::Picture& picture : unpacker_.add(*packet)) {
-      const Duration time = video_.advance_to(picture.timestamp);
+      const Duration time = video_.advance_to(picture.timestamp) + sync_.delay(video_.kind);
       if (time < std::exchange(last_picture_, time))
         return fail("its video has B-frames, which WebRTC cannot carry. Turn them off (FFmpeg: -bf 0)");
       if (picture.keyframe) last_keyframe_ = last_packet_;
       frames.push_back({true, picture.keyframe, time, std::move(picture.access_unit)});
     }
   }
-  align_audio();
+  has_loss_ = unpacker_.take_loss() || has_loss_ || (now == kNever && unpacker_.is_in_mid_picture());
+  if (sync_.holds_audio()) return frames;
   while (auto packet = audio_.poll(now, has_loss_)) {
-    const Duration time = audio_.advance_to(packet->timestamp);
+    const Duration time = audio_.advance_to(packet->timestamp) + sync_.delay(audio_.kind);
     if (last_picture_ && !packet->payload.empty())
       frames.push_back({false, false, time, std::move(packet->payload)});
   }

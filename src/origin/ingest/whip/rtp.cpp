@@ -12,6 +12,7 @@ constexpr std::uint16_t kOneByteExtensions = 0xbede;  // RFC 8285
 constexpr std::size_t kMostWaiting = 8192;
 constexpr std::int64_t kFurthestAsked = 2048;  // No sender keeps more.
 constexpr std::size_t kMostAskedAtOnce = 200;
+constexpr std::int64_t kAskedBeforeFirst = 32;
 constexpr Duration kAskAgain = 100ms;
 
 std::optional<std::uint16_t> find_number(ByteView extensions, int id) {
@@ -53,15 +54,24 @@ std::optional<RtpPacket> unwrap_rtx(RtpPacket packet) {
 }
 
 void RtpQueue::add(Instant now, RtpPacket packet) {
-  const std::int64_t next = next_.emplace(next_.value_or(packet.sequence));
-  const std::int64_t number = extend(packet.sequence, next);
-  if (number >= next && !waiting_.contains(number)) waiting_[number] = Arrival{now, std::move(packet)};
+  const std::int64_t lowest = waiting_.empty() ? packet.sequence : waiting_.begin()->first;
+  const std::int64_t number = extend(packet.sequence, next_.value_or(lowest));
+  if (number >= next_.value_or(number) && !waiting_.contains(number))
+    waiting_[number] = Arrival{now, std::move(packet)};
+}
+
+bool RtpQueue::has_the_first() const {
+  for (const auto& [number, arrival] : waiting_) {
+    if (arrival.packet.timestamp != waiting_.begin()->second.packet.timestamp) break;
+    if (arrival.packet.may_begin) return true;
+  }
+  return false;
 }
 
 std::optional<RtpPacket> RtpQueue::poll(Instant now) {
   if (waiting_.empty()) return std::nullopt;
   const auto first = waiting_.begin();
-  const bool is_next = first->first == next_;
+  const bool is_next = next_ ? first->first == next_ : has_the_first();
   if (!is_next && now < first->second.at + patience_ && waiting_.size() < kMostWaiting) return std::nullopt;
   RtpPacket packet = std::move(first->second.packet);
   packet.follows_loss = !is_next;
@@ -73,8 +83,10 @@ std::optional<RtpPacket> RtpQueue::poll(Instant now) {
 
 std::vector<std::uint16_t> RtpQueue::poll_missing(Instant now) {
   std::vector<std::uint16_t> missing;
-  const std::int64_t from = next_.value_or(0);
-  const std::int64_t to = waiting_.empty() ? from : std::min(waiting_.rbegin()->first, from + kFurthestAsked);
+  if (waiting_.empty()) return missing;
+  const std::int64_t from =
+      next_ ? *next_ : waiting_.begin()->first - (has_the_first() ? 0 : kAskedBeforeFirst);
+  const std::int64_t to = std::min(waiting_.rbegin()->first, from + kFurthestAsked);
   for (std::int64_t number = from; number < to && missing.size() < kMostAskedAtOnce; ++number) {
     if (waiting_.contains(number)) continue;
     Instant& asked = asked_.try_emplace(number, kLongAgo).first->second;

@@ -17,6 +17,7 @@ struct RtpPacket {
   std::optional<std::uint16_t> transport_number;  // It counts the packets of all tracks.
   Bytes payload;                                  // Without padding.
   bool follows_loss = false;                      // RtpQueue sets it.
+  bool may_begin = false;                         // A track may begin with its timestamp.
 };
 
 // RFC 3550. `transport_number_id` names that header extension.
@@ -29,7 +30,8 @@ constexpr std::int64_t extend(std::uint16_t number, std::int64_t near) {
   return near + static_cast<std::int16_t>(number - near);
 }
 
-// Puts one track's packets in order. It waits `patience` for one that is missing.
+// Puts one track's packets in order. It waits `patience` for one that is missing. The first number is random,
+// so at first that includes those before the lowest that has come.
 class RtpQueue {
  public:
   explicit RtpQueue(Duration patience) : patience_(patience) {}
@@ -46,8 +48,10 @@ class RtpQueue {
     RtpPacket packet;
   };
 
+  [[nodiscard]] bool has_the_first() const;
+
   Duration patience_;
-  std::optional<std::int64_t> next_;
+  std::optional<std::int64_t> next_;  // Once one has been polled.
   std::map<std::int64_t, Arrival> waiting_;
   std::map<std::int64_t, Instant> asked_;
 };

@@ -8,6 +8,7 @@ namespace mixcast::ingest::whip {
 namespace {
 
 constexpr std::size_t kMostPaths = 16;
+constexpr Duration kLongestFarewell = 1s;  // From the last packet to the DELETE.
 
 }  // namespace
 
@@ -74,8 +75,13 @@ void Session::give_up(const std::string& why) {
   if (!std::exchange(has_failed_, true)) tell(fmt::format("lost {} ({})", who_, why));
 }
 
-void Session::finish() {
+void Session::finish(Instant now) {
   if (!has_failed_) pass_on(kNever);
+  // Only a later packet would show how many were sent.
+  if (!has_failed_ && now - heard_ > kLongestFarewell) {
+    tell(fmt::format("lost whatever {} sent in its last {:.1f} s, in which no packet came", who_,
+                     std::chrono::duration<double>{now - heard_}.count()));
+  }
   if (const Bytes rest = remuxer_.finish(); !rest.empty()) spool_.write(rest);
   if (remuxer_.is_converting())
     tell(fmt::format("lost the last audio of {}, since FFmpeg did not convert it in time", who_));

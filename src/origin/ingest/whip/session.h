@@ -21,7 +21,7 @@ class Session {
   void advance(Instant now);
   [[nodiscard]] bool is_over() const { return has_failed_ || security_.is_closed(); }
   // Writes what it holds, and tells the publisher.
-  void finish();
+  void finish(Instant now);
 
  private:
   void answer_check(const Address& from, ByteView datagram, const Reply& reply);
