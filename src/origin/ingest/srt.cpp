@@ -10,6 +10,7 @@
 #include "origin/ingest/handshake_filter.h"
 #include "origin/ingest/jitter_clock.h"
 #include "origin/ingest/listeners.h"
+#include "origin/ingest/rtp_payload.h"
 #include "origin/ingest/socket.h"
 #include "origin/ingest/spool.h"
 #include "origin/ingest/srt_hole_judge.h"
@@ -168,7 +169,7 @@ class Reorderer {
       const Instant due = clock_.due(host_now(), message.timestamp_us);
       if (clock_.is_late() != was_late) announce_lateness(STDOUT_FILENO, !was_late);
       turn_.note_line(clock_.is_prompt());
-      spool_.write(message.bytes, due);
+      spool_.write(without_rtp_header(message.bytes), due);
     }
   }
   void skip_hole() {

@@ -1,26 +1,10 @@
-#include <bitstream/ietf/rtp.h>
-
-#include "media/ts_packet.h"
 #include "origin/ingest/listeners.h"
+#include "origin/ingest/rtp_payload.h"
 #include "origin/ingest/socket.h"
 #include "platform/os/backlog.h"
 
 namespace mixcast::ingest {
 namespace {
-
-// Many encoders put an RTP header before the packets (RFC 2250). Its bytes can pass for a packet's start.
-ByteView without_rtp_header(ByteView datagram) {
-  if (datagram.size() < RTP_HEADER_SIZE || !rtp_check_hdr(datagram.data()) ||
-      rtp_get_type(datagram.data()) != RTP_TYPE_TS)
-    return datagram;
-  for (const std::size_t stride : kTsStrides) {
-    const std::size_t header = datagram.size() % stride;
-    const std::size_t sync = header + (stride == kM2tsStride ? kM2tsStride - kTsPacketBytes : 0);
-    if (header >= RTP_HEADER_SIZE && sync < datagram.size() && datagram[sync] == kTsSyncByte)
-      return datagram.subspan(header);
-  }
-  return datagram;
-}
 
 // UDP has no connections: the publisher is whoever sent first, until it falls silent.
 class UdpPublisher {
