@@ -86,7 +86,7 @@ Result<std::vector<std::string>> Intake::tend() {
     video_.writing = {};
     return news;
   }
-  if (!exit->crashed) return fail("the input failed{}", news.empty() ? "" : ": " + news.front());
+  if (!exit->crashed) return fail("the input failed{}", news.empty() ? "" : ": " + news.back());
   if (plays_file_) return fail("mixcast-ingest crashed, and the file cannot go on from where it was");
   news.emplace_back("mixcast-ingest crashed and was started again; the encoder has to reconnect");
   return run_ingest().map([&] { return news; });
@@ -104,7 +104,9 @@ std::vector<std::string> Intake::read_news() {
   text.resize(std::max<ssize_t>(read(news_.reading.get(), text.data(), text.size()), 0));
   std::vector<std::string> lines = std::exchange(early_news_, {});
   for (const auto line : std::views::split(text, '\n')) {
-    if (!line.empty() && lines.size() < kMaxNewsPerSecond) lines.emplace_back(line.begin(), line.end());
+    if (line.empty()) continue;
+    if (lines.size() >= kMaxNewsPerSecond) lines.pop_back();  // The last may say why the input has failed.
+    lines.emplace_back(line.begin(), line.end());
   }
   return lines;
 }

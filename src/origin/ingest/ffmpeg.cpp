@@ -44,24 +44,29 @@ Result<> pass_on(int input, const std::string& who, Stage& stage) {
   }
 }
 
-// FFmpeg takes a read error for the end of `input`, and exits with 0. It only names the input in its log.
-Result<> run_to_end(Command ffmpeg, Stage& stage, const std::string& input = "lavfi",
-                    const Words& news = {}) {
+void tell_ready() { tell("ready: playing the input"); }
+
+// FFmpeg takes a read error for the end of `input`, and exits with 0. Only its log tells.
+Result<> run_to_end(Command ffmpeg, Stage& stage, const std::string& input,
+                    const std::function<void()>& on_started) {
   Pipe video = Pipe::open();
   Pipe log = Pipe::open();
   ffmpeg.output = video.writing.get();
   ffmpeg.errors = log.writing.get();
   return Child::start(ffmpeg).and_then([&](Child child) -> Result<> {
-    tell("ready: playing the input");
-    std::ranges::for_each(news, tell);
+    on_started();
     video.writing = {};
     const std::jthread passing{[&] { pass_on(video.reading.get(), "FFmpeg", stage).or_else(tell); }};
     bool unreadable = false;
+    std::string cause;
     for_each_line(std::move(log), [&](const std::string& line) {
-      unreadable = unreadable || line.starts_with(input + ": ");
+      const bool is_read_error =
+          line.starts_with(input + ": ") || line.find("Error during demuxing") != std::string::npos;
+      if (cause.empty() || (is_read_error && !unreadable)) cause = line;
+      unreadable = unreadable || is_read_error;
       tell(line);
     });
-    if (!child.wait().ok() || unreadable) return fail("FFmpeg could not play the input");
+    if (!child.wait().ok() || unreadable) return fail("{}", cause.empty() ? "FFmpeg has died" : cause);
     return {};
   });
 }
@@ -69,10 +74,16 @@ Result<> run_to_end(Command ffmpeg, Stage& stage, const std::string& input = "la
 }  // namespace
 
 Result<> play_file(const std::string& path, Stage& stage) {
-  const TrackSelection tracks = select_tracks(path);
+  std::once_flag once;
+  const auto tell_once = [&] { std::call_once(once, tell_ready); };
+  // The survey of a large file takes longer than a start may.
+  const TrackSelection tracks = select_tracks(path, tell_once);
   const std::string input = "file:" + path;
   return run_to_end(ffmpeg({tracks.input_options, {"-re", "-i", input}, tracks.output_options}, tracks.lead),
-                    stage, input, tracks.news);
+                    stage, input, [&] {
+                      tell_once();
+                      std::ranges::for_each(tracks.news, tell);
+                    });
 }
 
 Result<> play_test_pattern(Stage& stage) {
@@ -81,7 +92,7 @@ Result<> play_test_pattern(Stage& stage) {
                             {"-vf", clock_filter()},
                             split("-c:v libx264 -preset ultrafast -tune zerolatency -threads 1 -g 30"),
                             split("-b:v 1800k -maxrate 1800k -bufsize 600k -c:a aac -b:a 64k")}),
-                    stage);
+                    stage, "lavfi", tell_ready);
 }
 
 Result<> play_stdin(Stage& stage) {

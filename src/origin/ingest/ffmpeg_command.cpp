@@ -26,8 +26,12 @@ Command ffmpeg(std::initializer_list<Words> parts, Duration lead) {
 void for_each_line(Pipe pipe, const std::function<void(std::string)>& visit) {
   pipe.writing = {};
   std::string line;
-  for (char letter = 0; TEMP_FAILURE_RETRY(read(pipe.reading.get(), &letter, 1)) == 1;)
-    letter == '\n' ? visit(std::exchange(line, {})) : line.push_back(letter);
+  std::array<char, 4096> buffer{};
+  for (ssize_t count = 0;
+       (count = TEMP_FAILURE_RETRY(read(pipe.reading.get(), buffer.data(), buffer.size()))) > 0;) {
+    for (const char letter : std::span{buffer}.first(count))
+      letter == '\n' ? visit(std::exchange(line, {})) : line.push_back(letter);
+  }
 }
 
 }  // namespace mixcast::ingest

@@ -12,8 +12,9 @@ struct TrackSelection {
   Duration lead = kUsualLead;
 };
 
-// All of a file's programs, or else its first video, and all its audio. What MPEG-TS cannot carry as it is,
-// is converted.
-[[nodiscard]] TrackSelection select_tracks(const std::string& path);
+// All of a file's programs, or else its first video, and all its audio. A track is converted unless its
+// packets play the same in MPEG-TS. It calls `before_long_read` if it must read the whole file to tell.
+[[nodiscard]] TrackSelection select_tracks(
+    const std::string& path, const std::function<void()>& before_long_read = [] {});
 
 }  // namespace mixcast::ingest

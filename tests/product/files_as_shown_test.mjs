@@ -1,0 +1,108 @@
+// A file airs as a player shows it, also where only its container tells how. mixcast-ingest runs alone.
+import assert from "node:assert/strict";
+import { chmodSync, readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+
+import { MIXCAST, Show } from "./harness.mjs";
+import { succeeds } from "./pair.mjs";
+
+const PICTURES = "-f lavfi -i testsrc2=s=128x72";
+const TONE = "-f lavfi -i sine=1000:r=48000";
+const CODECS = "-c:v libx264 -threads 1 -c:a aac";
+
+async function send(show, name) {
+  await succeeds(show.run("sh", ["-c", `${MIXCAST}-ingest file ${name} >sent.ts`]));
+}
+
+async function frames(show, name, track) {
+  const options = `-v quiet -select_streams ${track} -show_frames -of json ${name}`;
+  return JSON.parse(await succeeds(show.run("ffprobe", options.split(" ")))).frames;
+}
+
+async function assertSamePictures(show, name) {
+  assert.equal((await frames(show, "sent.ts", "v")).length, (await frames(show, name, "v")).length);
+  const inTurn = "settb=1/25,setpts=N";
+  await succeeds(show.ffmpeg(`-i ${name} -an -fps_mode passthrough -c:v rawvideo shown.nut`));
+  const meter = show.ffmpeg(`-v info -i sent.ts -i shown.nut -filter_complex [0:v]${inTurn}[a];[1:v]${inTurn}[b];[a][b]psnr -an -f null -`);
+  await succeeds(meter);
+  const worst = meter.err.match(/PSNR.* min:(\S+)/)[1];
+  assert.ok(worst === "inf" || Number(worst) > 28, `PSNR ${worst}`);
+}
+
+test("a phone's upright video is sent upright", () =>
+  Show.of(async (show) => {
+    await succeeds(show.ffmpeg(`${PICTURES} ${TONE} -t 1 ${CODECS} stored.mp4`));
+    await succeeds(show.ffmpeg("-i stored.mp4 -c copy -metadata:s:v rotate=90 show.mp4"));
+    await send(show, "show.mp4");
+    assert.equal((await frames(show, "sent.ts", "v"))[0].height, 128);
+    await assertSamePictures(show, "show.mp4");
+  }));
+
+test("what an edit list hides is not sent", () =>
+  Show.of(async (show) => {
+    await succeeds(show.ffmpeg(`${PICTURES} ${TONE} -t 3 ${CODECS} whole.mp4`));
+    await succeeds(show.ffmpeg("-ss 2 -i whole.mp4 -c copy show.mp4"));
+    await send(show, "show.mp4");
+    await assertSamePictures(show, "show.mp4");
+    const sounds = (await frames(show, "sent.ts", "a")).length;
+    assert.ok(sounds >= 47 && sounds <= 49, `${sounds} frames of audio`);
+  }));
+
+test("an FLV that changes its size is sent whole", () =>
+  Show.of(async (show) => {
+    await succeeds(show.ffmpeg(`${PICTURES} ${TONE} -t 1 ${CODECS} one.flv`));
+    await succeeds(show.ffmpeg(`${PICTURES} ${TONE} -t 1 ${CODECS} -s 256x144 -output_ts_offset 1.12 two.flv`));
+    const [one, two] = ["one.flv", "two.flv"].map((name) => readFileSync(join(show.folder, name)));
+    writeFileSync(join(show.folder, "show.flv"), Buffer.concat([one, two.subarray(13)]));
+    await send(show, "show.flv");
+    await assertSamePictures(show, "show.flv");
+  }));
+
+test("a converted video of varying frame rate keeps every picture", () =>
+  Show.of(async (show) => {
+    const thin = "-vf select=gte(t\\,8)+not(mod(n\\,5)) -fps_mode vfr";
+    await succeeds(show.ffmpeg(`${PICTURES} -t 9 ${thin} -c:v libvpx -deadline realtime show.webm`));
+    const file = readFileSync(join(show.folder, "show.webm"));
+    // Its DefaultDuration becomes a Void element, since a browser's recording has none.
+    file.set([0xec, 0x86], file.indexOf(Buffer.from([0x23, 0xe3, 0x83, 0x84])));
+    writeFileSync(join(show.folder, "show.webm"), file);
+    await send(show, "show.webm");
+    assert.equal((await frames(show, "sent.ts", "v")).length, 8 * 5 + 25);
+  }));
+
+test("AAC with a layout of its own plays for a viewer who joins late", () =>
+  Show.of(async (show) => {
+    await succeeds(show.ffmpeg(`${PICTURES} ${TONE} -t 2 -g 25 -af pan=5.1(side)|FL=c0|FR=c0 ${CODECS} show.mp4`));
+    await send(show, "show.mp4");
+    const sent = readFileSync(join(show.folder, "sent.ts"));
+    writeFileSync(join(show.folder, "late.ts"), sent.subarray(188 * Math.floor(sent.length / 188 / 4)));
+    assert.ok((await frames(show, "late.ts", "a")).length > 47);
+  }));
+
+test("sound that begins before the picture gets black pictures", () =>
+  Show.of(async (show) => {
+    await succeeds(show.ffmpeg(`-itsoffset 1 ${PICTURES} ${TONE} -t 2 ${CODECS} -fps_mode passthrough show.mkv`));
+    await send(show, "show.mkv");
+    const [video, audio] = [await frames(show, "sent.ts", "v"), await frames(show, "sent.ts", "a")];
+    assert.ok(Number(video[0].pkt_pos) < Number(audio[2].pkt_pos), "sound comes before the first keyframe");
+    assert.ok(Math.abs(video[0].pts - audio[0].pts) < 4500 && Math.abs(video.at(-1).pts - audio.at(-1).pts) < 4500);
+  }));
+
+test("a language that begins late is sent", () =>
+  Show.of(async (show) => {
+    await succeeds(show.ffmpeg(`${PICTURES} ${TONE} -itsoffset 8 ${TONE} -t 9 -map 0 -map 1 -map 2 ${CODECS} show.ts`));
+    await send(show, "show.ts");
+    assert.equal((await frames(show, "sent.ts", "v")).length, 225);
+    assert.equal((await frames(show, "sent.ts", "a:1")).length, 48);
+  }));
+
+for (const complaint of ["file:show.ts: Input/output error", "[in#0/mpegts @ 0x1] Error during demuxing: Input/output error"]) {
+  test(`a read error fails the input, though FFmpeg exits 0: ${complaint}`, () =>
+    Show.of(async (show) => {
+      writeFileSync(join(show.folder, "ffmpeg"), `#!/bin/sh\necho 'a warning' >&2\necho '${complaint}' >&2\n`);
+      chmodSync(join(show.folder, "ffmpeg"), 0o755);
+      const said = await succeeds(show.run("sh", ["-c", `! PATH=.:$PATH ${MIXCAST}-ingest file show.ts 2>&1`]));
+      assert.equal(said.trim().split("\n").at(-1), complaint);
+    }));
+}
