@@ -44,7 +44,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   std::array framers{TsFramer{TsFramer::Medium::kNetwork}, TsFramer{}};
   std::array<std::map<int, int>, 2> counters;
   ingest::ProgramChooser chooser{input.ConsumeBool() ? std::vector{2, 1} : std::vector<int>{}};
-  ingest::RungMerger merger{input.ConsumeIntegralInRange<std::size_t>(1, 2)};
+  ingest::RungMerger merger{
+      std::vector<std::string>(1 + input.ConsumeIntegralInRange<std::size_t>(1, 2), "rung")};
   for (Instant now; input.remaining_bytes() > 0; now += input.ConsumeIntegral<std::uint8_t>() * 2ms) {
     const int side = input.ConsumeIntegralInRange(0, 1);
     Bytes packets;

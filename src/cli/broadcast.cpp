@@ -84,10 +84,8 @@ Result<> check_plan(BroadcastFlags& flags) {
       plan.renditions.end())
     return fail("--transcode: a smaller picture must have a lower bitrate");
   std::vector<std::string>& names = flags.options.config.rung_names;
-  if (names.empty()) {
-    names = {"source"};
-    for (const Rendition& each : plan.renditions) names.push_back(fmt::format("{}p", each.height));
-  }
+  if (names.empty()) names = plan.default_rung_names();
+  plan.rung_names = names;
   if (names.size() == plan.renditions.size() + 1) return {};
   return fail("--rung: name the source and then each --transcode, which makes {}",
               plan.renditions.size() + 1);

@@ -25,12 +25,19 @@ Result<Rendition> Rendition::parse(const std::string& text) {
   return rendition;
 }
 
+std::vector<std::string> InputPlan::default_rung_names() const {
+  std::vector<std::string> names{"source"};
+  for (const Rendition& each : renditions) names.push_back(fmt::format("{}p", each.height));
+  return names;
+}
+
 std::vector<std::string> InputPlan::to_words() const {
   std::vector<std::string> words;
   for (const int number : programs) words.insert(words.end(), {"program", std::to_string(number)});
   for (const auto [height, kbps] : renditions)
     words.insert(words.end(), {"transcode", fmt::format("{}:{}", height, kbps)});
   for (const std::string& code : languages) words.insert(words.end(), {"language", code});
+  for (const std::string& name : rung_names) words.insert(words.end(), {"rung", name});
   return words;
 }
 
@@ -45,6 +52,9 @@ Result<InputPlan> InputPlan::take_from(std::vector<std::string>& words) {
   }
   for (; words.size() >= 2 && words[0] == "language"; words.erase(words.begin(), words.begin() + 2))
     plan.languages.push_back(words[1]);
+  for (; words.size() >= 2 && words[0] == "rung"; words.erase(words.begin(), words.begin() + 2))
+    plan.rung_names.push_back(words[1]);
+  if (plan.rung_names.size() != plan.renditions.size() + 1) plan.rung_names = plan.default_rung_names();
   return plan;
 }
 

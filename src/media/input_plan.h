@@ -22,10 +22,12 @@ struct Rendition {
 
 // What the organizer wants made of the input before the origin gets it.
 struct InputPlan {
-  std::vector<int> programs;           // Those to keep, in order. Empty is all.
-  std::vector<Rendition> renditions;   // Highest first.
-  std::vector<std::string> languages;  // Of RTMP's audio tracks.
+  std::vector<int> programs;            // Those to keep, in order. Empty is all.
+  std::vector<Rendition> renditions;    // Highest first.
+  std::vector<std::string> languages;   // Of RTMP's audio tracks.
+  std::vector<std::string> rung_names;  // With renditions: the source's, and then theirs.
 
+  [[nodiscard]] std::vector<std::string> default_rung_names() const;
   // For mixcast-ingest's command line, and back.
   [[nodiscard]] std::vector<std::string> to_words() const;
   // Removes its words from the front of `words`.

@@ -2,6 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <numeric>
+
+#include "media/rung_label.h"
+
 namespace mixcast {
 namespace {
 
@@ -153,10 +157,15 @@ std::optional<std::string> LadderSplitter::refusal() const {
   return fmt::format(kOutOfLine, fmt::join(refused, " and "));
 }
 
-// A track whose height is not known yet keeps its place.
+// A track that is labelled, or whose height is not known yet, keeps its place.
 LadderSplitter::Order LadderSplitter::order_by_height() const {
   const std::size_t count = std::min<std::size_t>(filter_.videos().size(), kMaxRungs);
   const auto height = [&](std::size_t program) { return height_of(filter_.videos()[program]); };
+  if (!labelled_rungs(filter_.videos()).empty()) {
+    Order order(count);
+    std::iota(order.begin(), order.end(), 0);
+    return order;
+  }
   Order order = order_;
   std::erase_if(order, [&](std::size_t program) { return program >= count; });
   while (order.size() < count) order.push_back(order.size());
@@ -170,6 +179,7 @@ LadderSplitter::Order LadderSplitter::order_by_height() const {
 }
 
 std::string LadderSplitter::name_of(std::size_t place) const {
+  if (const auto label = labelled_rungs(filter_.videos()); place < label.size()) return label[place];
   return place < names_.size() ? names_[place] : fmt::format("r{}", place);
 }
 
@@ -183,7 +193,8 @@ std::optional<std::string> LadderSplitter::flaw() const {
   const auto is_like_first = [&](const ElementaryStream& each) {
     return height_of(each) == height_of(videos[0]);
   };
-  if (names_.empty() && std::ranges::all_of(videos, is_like_first) && height_of(videos.front()) != 0)
+  if (names_.empty() && labelled_rungs(videos).empty() && std::ranges::all_of(videos, is_like_first) &&
+      height_of(videos.front()) != 0)
     return "their pictures have the same size. If they are one show, name each with --rung";
   return std::nullopt;
 }

@@ -9,6 +9,17 @@ namespace {
 
 constexpr int kStuffingPid = 0x1fff;
 
+// Programs often have a copy each of the same sound.
+bool has_its_like(const ProgramMap& program, const ElementaryStream& track) {
+  const bool is_audio = track.kind() == ElementaryStream::Kind::kAudio;
+  return std::ranges::any_of(program.streams, [&](const ElementaryStream& each) {
+    const bool is_alike = is_audio ? each.kind() == track.kind() &&
+                                         (track.language().empty() || each.language() == track.language())
+                                   : each.type == track.type && each.descriptors == track.descriptors;
+    return each.pid == track.pid || is_alike;
+  });
+}
+
 }  // namespace
 
 void RungFilter::observe(const TsPacket& packet) {
@@ -59,7 +70,14 @@ void RungFilter::follow_tables() {
   }
   ProgramMap alone = first;
   const auto is_lower = [&](const ElementaryStream& each) { return rung_of(each.pid) > kTopRung; };
-  if (std::erase_if(alone.streams, is_lower) > 0)
+  std::erase_if(alone.streams, is_lower);
+  for (const ProgramMap& program : tables_.programs()) {
+    for (const ElementaryStream& track : program.streams) {
+      if (track.kind() != ElementaryStream::Kind::kVideo && !has_its_like(alone, track))
+        alone.streams.push_back(track);
+    }
+  }
+  if (alone.streams != first.streams && !first.section.empty())
     replaced_[first.pmt_pid] = pmt_section(alone, psi_get_version(first.section.data()));
 }
 

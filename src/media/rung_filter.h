@@ -8,7 +8,8 @@ namespace mixcast {
 
 // Makes a ladder's versions out of a stream that has a video track for each rung, highest first.
 //
-// A version is a stream of one program, the first. It has that program's PMT, all sound and data, and one
+// A version is a stream of one program, the first. It has that program's PMT, with the languages and data
+// that only others list. It has all sound and data, and one
 // rung's video under the first program's PID. So a player goes from rung to rung without a change of tracks.
 class RungFilter {
  public:

@@ -3,6 +3,9 @@
 #include <gmock/gmock.h>
 
 #include "media/pes_writer.h"
+#include "media/rung_label.h"
+#include "media/table_writer.h"
+#include "origin/ingest/keyframe_aligner.h"
 #include "origin/ingest/program_chooser.h"
 #include "tests/support/coded_ladder.h"
 #include "tests/support/packets.h"
@@ -13,6 +16,7 @@ namespace {
 using testing::kVideoPid;
 constexpr int kRungPid = 0x1e00;
 constexpr std::int64_t kFrameTicks = 3600;
+const std::vector<std::string> kNames{"source", "small"};
 
 // 25 pictures a second, with a keyframe each second, whose timestamps wrap after 2 s.
 class Merging : public ::testing::Test {
@@ -54,7 +58,7 @@ class Merging : public ::testing::Test {
     return all;
   }
 
-  RungMerger merger{1};
+  RungMerger merger{kNames};
   Instant now{1h};
   Bytes source, out;
   int sent = 0, transcoded = 0, starts = 0, source_counter = 0, rung_counter = 0;
@@ -108,10 +112,75 @@ TEST_F(Merging, ANewTranscoderBeginsAtTheNextKeyframe) {
   EXPECT_EQ(numbers(kRungPid), ranges({{0, 24}, {50, 77}}));
 }
 
+TEST_F(Merging, AStallJustAfterAKeyframeCostsTheRungNothing) {
+  run(52, 5);
+  std::ranges::copy(merger.poll(now += 700ms), std::back_inserter(out));
+  run(60, 5);
+  EXPECT_EQ(numbers(kRungPid), ranges({{0, 99}}));
+}
+
+TEST_F(Merging, NoStallHoldsTheSourceForOverASecond) {
+  run(52, 5);
+  std::ranges::copy(merger.poll(now += 920ms), std::back_inserter(out));
+  EXPECT_EQ(numbers(kVideoPid), ranges({{0, 52}}));
+}
+
+TEST_F(Merging, TheTablesNameTheRungs) {
+  run(30, 5);
+  ProgramTables tables;
+  for (const TsPacket packet : ts_packets(out)) tables.observe(packet);
+  EXPECT_EQ(labelled_rungs(tables.videos()), kNames);
+}
+
+constexpr int kNewPid = 0x180;
+
+// A new PMT for the stream's first program, and a packet of the track that it adds.
+Bytes new_track_for(ByteView stream) {
+  ProgramTables tables;
+  for (const TsPacket packet : ts_packets(stream)) tables.observe(packet);
+  ProgramMap program = tables.main();
+  program.streams.push_back({.pid = kNewPid, .type = 0x0f});
+  int counter = 7;
+  return testing::join(
+      {section_packets(program.pmt_pid, pmt_section(program, 9), counter), testing::packet(kNewPid)});
+}
+
+bool names_new_track_in_time(ByteView stream) {
+  ProgramTables tables;
+  for (const TsPacket packet : ts_packets(stream)) {
+    if (packet.pid() == kNewPid) return tables.find(kNewPid) != nullptr;
+    tables.observe(packet);
+  }
+  return false;
+}
+
+TEST_F(Merging, ANewTrackDoesNotOvertakeItsTables) {
+  run(30, 5);
+  std::ignore = merger.add_source(now, new_track_for(source));
+  run(30, 5);
+  EXPECT_TRUE(names_new_track_in_time(out));
+}
+
+TEST(KeyframeAligner, ANewTrackDoesNotOvertakeItsTables) {
+  const Bytes stream = testing::encode_ladder();
+  KeyframeAligner aligner;
+  EXPECT_TRUE(names_new_track_in_time(aligner.pass(testing::join({stream, new_track_for(stream)}))));
+}
+
+TEST(RungMerger, EachSizeGoesWholeToATranscoderOfItsOwn) {
+  const Bytes small = testing::encode_clip("-c:v libx264 -bf 0 -c:a aac", 2).muxed;
+  const Bytes large =
+      testing::encode_clip("-c:v libx264 -bf 0 -c:a aac -output_ts_offset 2.03", 2, "256x144").muxed;
+  const RungMerger::Work work = RungMerger{kNames}.add_source({}, testing::join({small, large}));
+  ASSERT_EQ(work.successors.size(), 1);
+  EXPECT_EQ(testing::frame_hashes(work.packets, "-map 0:v"), testing::frame_hashes(small, "-map 0:v"));
+  EXPECT_EQ(testing::frame_hashes(work.successors[0], "-map 0:v"), testing::frame_hashes(large, "-map 0:v"));
+}
+
 TEST(RungMerger, ASourceThatCanHaveNoRungsPassesUnchangedAndIsToldWhy) {
   for (const auto& [stream, cause] : {std::pair{testing::encode_ladder(), "--program"},
                                       {testing::encode_clip("-c:v mpeg2video -c:a aac").muxed, "to H.264"}}) {
-    RungMerger merger{1};
+    RungMerger merger{kNames};
     EXPECT_FALSE(merger.add_source({}, stream).begins_anew);
     EXPECT_TRUE(merger.poll(kNever) == stream);
     EXPECT_THAT(merger.refusal().value_or(""), ::testing::HasSubstr(cause));

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 
 #include "media/cutter.h"
+#include "media/rung_label.h"
+#include "media/table_writer.h"
 #include "tests/support/coded_ladder.h"
 
 namespace mixcast {
@@ -117,6 +119,45 @@ TEST(LadderSplitter, RungsAreOrderedByHeightWhateverTheOrderOfThePrograms) {
   for (const Rung rung : {1, 2, 3})
     EXPECT_EQ(frame_hashes(run.watch({rung}), "-map 0:v"),
               frame_hashes(stream, fmt::format("-map 0:v:{}", rung % 3)));
+}
+
+Bytes with_first_program(ByteView stream, const std::function<void(ProgramMap&)>& change) {
+  ProgramTables tables;
+  for (const TsPacket packet : ts_packets(stream)) tables.observe(packet);
+  ProgramMap program = tables.main();
+  change(program);
+  Bytes changed;
+  int counter = 0;
+  for (const TsPacket packet : ts_packets(stream)) {
+    const Bytes pmt = packet.pid() == program.pmt_pid
+                          ? section_packets(packet.pid(), pmt_section(program, 0), counter)
+                          : Bytes{};
+    std::ranges::copy(pmt.empty() ? packet.bytes() : ByteView{pmt}, std::back_inserter(changed));
+  }
+  return changed;
+}
+
+TEST(LadderSplitter, LabelledRungsKeepTheirNamesWhateverTheirHeights) {
+  const Bytes stream = encode_ladder("-bf 0 -force_key_frames 'expr:gte(t,n_forced)' -s:v:0 64x36");
+  const Splitting run{with_first_program(stream, [](ProgramMap& program) {
+    program.streams[0].descriptors = rung_label(std::vector<std::string>{"source", "96p", "48p"});
+  })};
+  EXPECT_EQ(run.splits.at(0).ladder, (Ladder{{"source", 36}, {"96p", 96}, {"48p", 48}, {"audio", 0}}));
+  EXPECT_EQ(frame_hashes(run.watch({kTopRung}), "-map 0:v"), frame_hashes(stream, "-map 0:v:0"));
+}
+
+TEST(LadderSplitter, EveryRungHasALanguageThatTheFirstProgramLacks) {
+  const Bytes stream = encode_ladder(
+      "-bf 0 -force_key_frames 'expr:gte(t,n_forced)' -metadata:s:a:0 language=eng -metadata:s:a:1 "
+      "language=fra");
+  const Splitting run{with_first_program(stream, [](ProgramMap& program) { program.streams.pop_back(); })};
+  for (const Rung rung : {1, 2, 3}) {
+    const Bytes watched = run.watch({rung});
+    ProgramTables tables;
+    for (const TsPacket packet : ts_packets(watched)) tables.observe(packet);
+    ASSERT_EQ(tables.main().streams.size(), 3);
+    EXPECT_EQ(tables.main().streams.back().language(), "fra");
+  }
 }
 
 TEST(LadderSplitter, OneProgramPassesWhole) {

@@ -36,7 +36,11 @@ void KeyframeAligner::add(const TsPacket& packet, Bytes& out) {
     if (tables_.size() > kMaxTablesBytes) release(out);
     return;
   }
-  if (video == videos_.end()) return append(out, packet.bytes());
+  if (video == videos_.end()) {
+    // No packet may overtake the tables that name it.
+    if (tables_are_news_ && reader_.tables().find(packet.pid()) != nullptr) release(out);
+    return append(out, packet.bytes());
+  }
 
   if (packet.random_access() || !video->held.empty()) {
     append(video->held, packet.bytes());
@@ -59,6 +63,8 @@ void KeyframeAligner::follow_tables(Bytes& out) {
   const std::vector<ElementaryStream> videos = reader_.tables().videos();
   holds_tables_ = reader_.tables().programs().size() > 1 || videos.size() > 1;
   if (held_bytes_ > 0 || !holds_tables_) release(out);
+  tables_are_news_ = tables_are_news_ ||
+                     std::ranges::any_of(videos_, [](const Video& each) { return each.dts.has_value(); });
   videos_.clear();
   for (const ElementaryStream& video : videos) videos_.push_back({video.pid});
 }
@@ -73,6 +79,7 @@ bool KeyframeAligner::awaits(const Video& video) const {
 void KeyframeAligner::release(Bytes& out) {
   append(out, std::exchange(tables_, {}));
   for (Video& video : videos_) append(out, std::exchange(video.held, {}));
+  tables_are_news_ = false;
   moment_.reset();
   held_bytes_ = 0;
 }

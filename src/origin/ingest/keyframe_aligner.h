@@ -33,6 +33,7 @@ class KeyframeAligner {
   StreamReader reader_;
   std::vector<Video> videos_;
   bool holds_tables_ = false;
+  bool tables_are_news_ = false;        // Those held have changed in mid-stream.
   Bytes tables_;                        // They wait for the next picture, which may be a keyframe.
   std::optional<std::int64_t> moment_;  // The PTS of the first keyframe that is held.
   std::int64_t latest_dts_ = 0;         // Of any program.

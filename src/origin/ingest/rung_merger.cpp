@@ -4,6 +4,7 @@
 
 #include "media/input_plan.h"
 #include "media/pes_writer.h"
+#include "media/rung_label.h"
 #include "media/table_writer.h"
 
 namespace mixcast::ingest {
@@ -23,6 +24,14 @@ constexpr std::size_t kMostWaitingPictures = 4096;
 
 void append(Bytes& out, ByteView bytes) { out.insert(out.end(), bytes.begin(), bytes.end()); }
 
+Bytes& newest(RungMerger::Work& work) {
+  return work.successors.empty() ? work.packets : work.successors.back();
+}
+
+auto is_keyframe_at(std::int64_t pts) {
+  return [pts](const AccessUnit& each) { return each.keyframe && each.pts == pts; };
+}
+
 std::optional<std::int64_t> pcr_of(ByteView packet) {
   const std::uint8_t* ts = packet.data();
   if (!ts_has_adaptation(ts) || ts_get_adaptation(ts) < 7 || !tsaf_has_pcr(ts)) return std::nullopt;
@@ -39,7 +48,8 @@ RungMerger::Work RungMerger::add_source(Instant now, ByteView packets) {
   for (const TsPacket packet : ts_packets(packets)) {
     const PacketReading& reading = source_.add(packet);
     if (reading.tables_changed) follow_tables();
-    held_.push_back({.due = now + hold_, .is_replaced = reading.is_table && layout_});
+    held_.push_back(
+        {.arrived = now, .due = now + hold_, .is_replaced = reading.is_table && layout_, .layout = layout_});
     copy_bytes(packet.bytes(), held_.back().bytes);
     for (const AccessUnit& picture : reading.judged) note_picture(picture, work);
   }
@@ -71,7 +81,10 @@ void RungMerger::follow_tables() {
   ++version_;
   while (programs.size() <= rungs_.size()) {
     const int video = layout.video_pids.emplace_back(free_pid());
-    ProgramMap rung{programs.back().number % 0xffff + 1, free_pid(), video, {{.pid = video, .type = 0x1b}}};
+    ProgramMap rung{programs.back().number % 0xffff + 1,
+                    free_pid(),
+                    video,
+                    {{.pid = video, .type = 0x1b, .descriptors = rung_label(names_)}}};
     std::ranges::copy_if(tables.streams(), std::back_inserter(rung.streams),
                          [](const ElementaryStream& each) { return each.kind() != Kind::kVideo; });
     layout.sections.emplace_back(rung.pmt_pid, pmt_section(rung, version_));
@@ -96,28 +109,41 @@ void RungMerger::note_picture(const AccessUnit& picture, Work& work) {
   if (pictures_ > 0 && step > 0s && step <= 200ms) frame_time_ += (step - frame_time_) / pictures_;
   pictures_ = std::min(pictures_ + 1, kRecentPictures);
   if (picture.jumps) worked_.reset();
-  if (worked_ || !picture.keyframe) return;
+  if (!picture.keyframe) return;
+  const auto format = source_.parameter_sets(picture.pid)->format();
+  const std::pair size = format ? std::pair{format->width, format->height} : size_;
+  if (std::exchange(size_, size) == size && worked_) return;
 
-  end_transcoded(false);
-  work = {.begins_anew = true};
+  if (worked_) {
+    add_work(picture.pes_packet(), work);
+    work.successors.emplace_back();
+  } else {
+    end_transcoded(false);
+    work = {.begins_anew = true};
+  }
   worked_ = picture.pes_packet();
   ProgramMap program{
       1, source_.tables().main().pmt_pid, picture.pid, {*source_.tables().first(Kind::kVideo)}};
   int counter = 0;
-  append(work.packets, section_packets(kPatPid, pat_section(1, 0, {&program, 1}), counter));
-  append(work.packets, section_packets(program.pmt_pid, pmt_section(program, 0), counter));
+  append(newest(work), section_packets(kPatPid, pat_section(1, 0, {&program, 1}), counter));
+  append(newest(work), section_packets(program.pmt_pid, pmt_section(program, 0), counter));
 }
 
 void RungMerger::add_work(PacketIndex end, Work& work) {
   for (; worked_ && *worked_ < end; ++*worked_) {
     const Held& held = held_[held_.size() - (source_.packets() - *worked_)];
-    if (TsPacket{held.bytes}.pid() == source_.video_pid()) append(work.packets, held.bytes);
+    if (TsPacket{held.bytes}.pid() == source_.video_pid()) append(newest(work), held.bytes);
   }
 }
 
 void RungMerger::add_transcoded(ByteView packets) {
   for (const TsPacket packet : ts_packets(packets))
     take_transcoded(std::move(transcoded_.add(packet).finished));
+}
+
+void RungMerger::switch_transcoder() {
+  take_transcoded(transcoded_.flush());
+  transcoded_ = {};
 }
 
 void RungMerger::end_transcoded(bool whole) {
@@ -141,11 +167,29 @@ void RungMerger::take_transcoded(std::vector<AccessUnit> pictures) {
   }
 }
 
+Instant RungMerger::next_wakeup() const {
+  if (held_.empty()) return kNever;
+  const Held& first = held_.front();
+  if (!first.picture || !first.picture->keyframe || !worked_ || rungs_have_keyframe(first.picture->pts))
+    return first.due;
+  const Instant latest = first.arrived + kLongestTranscoding;
+  int following = -1;
+  for (const Held& held : held_) {
+    if (held.picture && ++following == kFramesInTranscoder)
+      return std::clamp<Instant>(held.arrived + kTimeToTranscode, first.due, latest);
+  }
+  return latest;
+}
+
 Bytes RungMerger::poll(Instant now) {
   Bytes out;
-  for (; !held_.empty() && held_.front().due <= now; held_.pop_front()) {
+  for (; !held_.empty() && next_wakeup() <= now; held_.pop_front()) {
     const Held& held = held_.front();
     if (const auto pcr = pcr_of(held.bytes)) pcr_ = pcr;
+    // No packet may overtake the tables that name it.
+    if (!held.is_replaced && !held.picture && held.layout && written_layout_ &&
+        held.layout != written_layout_)
+      write_tables(held.layout, out);
     if (held.is_replaced)
       tables_due_ = true;
     else if (held.picture)
@@ -162,20 +206,24 @@ Bytes RungMerger::finish() {
   return out;
 }
 
+void RungMerger::write_tables(const std::shared_ptr<const Layout>& layout, Bytes& out) {
+  for (const auto& [pid, section] : layout->sections)
+    append(out, section_packets(pid, section, counters_[pid]));
+  written_layout_ = layout;
+}
+
 // The rungs' keyframes follow the first packet of the source's, and all their earlier pictures precede its
 // tables.
 void RungMerger::write_picture(const Held& first, const Picture& picture, Bytes& out) {
   // Half a frame, since timestamps may be rounded.
   const std::int64_t slack = frame_time_ * kTsTicksPerSecond / 2s;
   write_rungs(picture.keyframe ? picture.pts : picture.dts + reordering_ + slack, false, *first.layout, out);
-  if (std::exchange(tables_due_, false) || picture.keyframe) {
-    for (const auto& [pid, section] : first.layout->sections)
-      append(out, section_packets(pid, section, counters_[pid]));
-  }
+  if (std::exchange(tables_due_, false) || picture.keyframe) write_tables(first.layout, out);
   append(out, first.bytes);
   if (!picture.keyframe) return;
   const bool was_on_air = is_on_air();
   missed_ = rungs_have_keyframe(picture.pts) ? 0 : missed_.value_or(0) + 1;
+  drop_before_keyframe(picture.pts);
   if (was_on_air && missed_ != 0 && worked_) ++lapses_;
   probation_ = missed_ != 0 && lapses_ > 1 ? kProbationKeyframes : std::max(probation_ - 1, 0);
   reordering_ = ticks_between(picture.dts, picture.pts);
@@ -196,17 +244,17 @@ void RungMerger::write_rungs(std::int64_t until, bool with_keyframe, const Layou
   }
 }
 
-// It drops what comes before that keyframe.
-bool RungMerger::rungs_have_keyframe(std::int64_t pts) {
-  bool all = true;
+bool RungMerger::rungs_have_keyframe(std::int64_t pts) const {
+  return std::ranges::all_of(
+      rungs_, [&](const auto& waiting) { return std::ranges::any_of(waiting, is_keyframe_at(pts)); });
+}
+
+void RungMerger::drop_before_keyframe(std::int64_t pts) {
   for (std::deque<AccessUnit>& waiting : rungs_) {
-    const auto found = std::ranges::find_if(
-        waiting, [&](const AccessUnit& each) { return each.keyframe && each.pts == pts; });
-    all = all && found != waiting.end();
+    const auto found = std::ranges::find_if(waiting, is_keyframe_at(pts));
     if (found != waiting.end()) waiting.erase(waiting.begin(), found);
     while (!waiting.empty() && ticks_between(waiting.front().pts, pts) > 0) waiting.pop_front();
   }
-  return all;
 }
 
 }  // namespace mixcast::ingest

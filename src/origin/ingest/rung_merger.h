@@ -13,7 +13,8 @@ namespace mixcast::ingest {
 // shares the source's audio and data. The source's own packets pass unchanged and in order, but for its
 // tables.
 //
-// The source is held for a steady time, in which the transcoder must deliver, and it never waits longer.
+// The source is held for a steady time, in which the transcoder must deliver. Only a keyframe
+// after which the source has stalled waits longer, since the transcoder needs the next frames to deliver it.
 // Rungs that lack one of the source's keyframes by then pause, until they have another in time. A transcoder
 // that falls behind again must first keep up for a while, since each pause costs the viewers who have
 // returned.
@@ -23,20 +24,25 @@ class RungMerger {
   struct Work {
     Bytes packets;
     bool begins_anew = false;  // It needs a new transcoder.
+    // A transcoder keeps its first sizes. So each new size has another, and the one before it is to finish.
+    std::vector<Bytes> successors;
   };
 
-  explicit RungMerger(std::size_t rungs) : rungs_(rungs) {}
+  // The source's name comes first.
+  explicit RungMerger(std::vector<std::string> names) : names_(std::move(names)), rungs_(names_.size() - 1) {}
 
   // Both take whole TS packets. The transcoder's video tracks are the rungs, in order, and have no B-frames.
   [[nodiscard]] Work add_source(Instant now, ByteView packets);
   void add_transcoded(ByteView packets);
+  // The transcoder has delivered all, and its successor's output follows.
+  void switch_transcoder();
   // The transcoder has ended, with all of its output or without. The next keyframe begins anew.
   void end_transcoded(bool whole);
 
   [[nodiscard]] Bytes poll(Instant now);
   // The rungs' last pictures, which a transcoder gives up only when its input ends.
   [[nodiscard]] Bytes finish();
-  [[nodiscard]] Instant next_wakeup() const { return held_.empty() ? kNever : held_.front().due; }
+  [[nodiscard]] Instant next_wakeup() const;
   [[nodiscard]] std::size_t held_bytes() const { return held_.size() * kTsPacketBytes; }
   // How many keyframes in a row have lacked their rungs. None before the first.
   [[nodiscard]] std::optional<int> missed_keyframes() const { return missed_; }
@@ -56,25 +62,31 @@ class RungMerger {
     std::vector<int> video_pids;
   };
   struct Held {
+    Instant arrived;
     Instant due;
     std::array<std::uint8_t, kTsPacketBytes> bytes{};
-    bool is_replaced = false;              // It is part of a table that the layout has too.
-    std::optional<Picture> picture;        // Whose PES packet begins here.
-    std::shared_ptr<const Layout> layout;  // With a picture.
+    bool is_replaced = false;        // It is part of a table that the layout has too.
+    std::optional<Picture> picture;  // Whose PES packet begins here.
+    std::shared_ptr<const Layout> layout;
   };
 
   void follow_tables();
   void note_picture(const AccessUnit& picture, Work& work);
   void add_work(PacketIndex end, Work& work);
   void take_transcoded(std::vector<AccessUnit> pictures);
+  void write_tables(const std::shared_ptr<const Layout>& layout, Bytes& out);
   void write_picture(const Held& first, const Picture& picture, Bytes& out);
   // Their pictures that are to be shown before `until`. Only the first may be a keyframe, if so told.
   void write_rungs(std::int64_t until, bool with_keyframe, const Layout& layout, Bytes& out);
-  [[nodiscard]] bool rungs_have_keyframe(std::int64_t pts);
+  [[nodiscard]] bool rungs_have_keyframe(std::int64_t pts) const;
+  void drop_before_keyframe(std::int64_t pts);
 
+  std::vector<std::string> names_;
   StreamReader source_;
   StreamReader transcoded_;
   std::shared_ptr<const Layout> layout_;  // Null unless the source is one program with H.264.
+  std::shared_ptr<const Layout> written_layout_;
+  std::pair<int, int> size_;  // The width and height of the source's latest keyframe.
   int version_ = 0;
   std::deque<Held> held_;
   std::optional<PacketIndex> worked_;  // The next packet for the transcoder, if there is one.

@@ -66,8 +66,7 @@ void Stage::Turn::pass_on(ByteView packets) {
   if (packets.empty()) return;
   if (stage_.plan_.renditions.empty()) return void(write_all(STDOUT_FILENO, packets));
   if (!transcoder_) {
-    transcoder_ = std::make_unique<Transcoder>(stage_.plan_.renditions, [this](ByteView ladder,
-                                                                               bool more_wait) {
+    transcoder_ = std::make_unique<Transcoder>(stage_.plan_, [this](ByteView ladder, bool more_wait) {
       announce(transcoder_waits_, more_wait || unread_bytes(STDOUT_FILENO) + ladder.size() >= kBacklogBytes);
       write_all(STDOUT_FILENO, ladder);
       announce(transcoder_waits_, more_wait);

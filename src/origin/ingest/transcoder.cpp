@@ -11,6 +11,7 @@ namespace {
 constexpr std::size_t kMostArrivedBytes = 4 << 20;
 constexpr std::size_t kMostHeldBytes = 32 << 20;
 constexpr std::size_t kMostUnwrittenBytes = 64 << 20;
+constexpr std::size_t kMostFinishing = 4;
 constexpr Duration kEncoderHasStopped = 200ms;
 constexpr Duration kLongestSleep = 50ms;  // Nothing wakes us for a hurry.
 constexpr Duration kTimeToCatchUp = 10s;
@@ -18,11 +19,11 @@ constexpr Duration kLongestRest = 16s;
 
 }  // namespace
 
-Transcoder::Transcoder(std::vector<Rendition> renditions, Sink sink)
-    : renditions_(std::move(renditions)),
+Transcoder::Transcoder(const InputPlan& plan, Sink sink)
+    : renditions_(plan.renditions),
       sink_(std::move(sink)),
       wakeup_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
-      merger_(renditions_.size()) {}
+      merger_(plan.rung_names) {}
 
 Transcoder::~Transcoder() {
   const std::lock_guard lock{mutex_};
@@ -71,11 +72,16 @@ bool Transcoder::take_arrivals() {
       tell_refusal("--transcode", *why);
     if (work.begins_anew) start_process(at);
     if (process_) process_->write(std::move(work.packets));
+    for (Bytes& first : work.successors) {
+      start_successor(at);
+      if (process_) process_->write(std::move(first));
+    }
   }
   return open;
 }
 
 void Transcoder::start_process(Instant now) {
+  finishing_.clear();
   process_.reset();
   if (now < next_start_) return merger_.end_transcoded(false);
   auto process = TranscoderProcess::start(renditions_);
@@ -85,10 +91,26 @@ void Transcoder::start_process(Instant now) {
   missed_before_start_ = merger_.missed_keyframes().value_or(0);
 }
 
+void Transcoder::start_successor(Instant now) {
+  if (!process_) return;
+  if (finishing_.size() == kMostFinishing)
+    return give_up_process(now, "the picture's size changes too often");
+  process_->close();
+  finishing_.push_back(std::move(*process_));
+  auto process = TranscoderProcess::start(renditions_);
+  if (!process) return give_up_process(now, process.error());
+  process_.emplace(std::move(*process));
+}
+
 void Transcoder::tend_process(Instant now, bool open) {
   if (!process_) return;
   if (!open) process_->close();
-  merger_.add_transcoded(process_->advance());
+  for (; !finishing_.empty(); finishing_.pop_front()) {
+    merger_.add_transcoded(finishing_.front().advance());
+    if (!finishing_.front().has_ended()) break;
+    merger_.switch_transcoder();
+  }
+  finishing_.empty() ? merger_.add_transcoded(process_->advance()) : process_->write_input();
   if (process_->has_ended() && !open) {
     merger_.end_transcoded(true);
     return process_.reset();
@@ -115,6 +137,7 @@ void Transcoder::tend_process(Instant now, bool open) {
 void Transcoder::give_up_process(Instant now, const std::string& why) {
   tell(fmt::format("lost the transcoder ({}). The source goes on, and another transcoder will be started",
                    why));
+  finishing_.clear();
   process_.reset();
   merger_.end_transcoded(false);
   on_air_ = false;
@@ -124,7 +147,9 @@ void Transcoder::give_up_process(Instant now, const std::string& why) {
 
 void Transcoder::sleep() {
   std::vector<pollfd> interests{{wakeup_.get(), POLLIN}};
-  if (process_) std::ranges::copy(process_->interests(), std::back_inserter(interests));
+  if (process_)
+    std::ranges::copy((finishing_.empty() ? *process_ : finishing_.front()).interests(),
+                      std::back_inserter(interests));
   const Instant now = host_now();
   const Duration wait = std::clamp<Instant>(merger_.next_wakeup(), now, now + kLongestSleep) - now;
   poll(interests.data(), interests.size(), static_cast<int>((wait + 999us) / 1ms));

@@ -17,7 +17,7 @@ class Transcoder {
   // may block.
   using Sink = std::function<void(ByteView packets, bool more_wait)>;
 
-  Transcoder(std::vector<Rendition> renditions, Sink sink);
+  Transcoder(const InputPlan& plan, Sink sink);
   Transcoder(const Transcoder&) = delete;
   // Waits until all has gone to the sink.
   ~Transcoder();
@@ -35,6 +35,7 @@ class Transcoder {
   // Returns whether more may come.
   bool take_arrivals();
   void start_process(Instant now);
+  void start_successor(Instant now);
   void tend_process(Instant now, bool open);
   void give_up_process(Instant now, const std::string& why);
   void sleep();
@@ -49,6 +50,7 @@ class Transcoder {
   bool closed_ = false;
 
   RungMerger merger_;
+  std::deque<TranscoderProcess> finishing_;  // Of earlier sizes. Their output comes first.
   std::optional<TranscoderProcess> process_;
   Instant last_arrival_ = kLongAgo;
   Instant last_in_time_;  // Or when the process started.

@@ -22,6 +22,8 @@ class TranscoderProcess {
   void write(Bytes packets);
   // It then ends, once it has put out all.
   void close() { closes_ = true; }
+  // As much as the pipe takes.
+  void write_input();
   // Moves what its pipes allow, and returns whole TS packets.
   [[nodiscard]] Bytes advance();
 
@@ -32,7 +34,6 @@ class TranscoderProcess {
   [[nodiscard]] const std::string& last_words() const { return last_words_; }
 
  private:
-  void write_input();
   void read_log();
 
   Fd input_;
