@@ -13,3 +13,5 @@
 **Cost.** Such a file goes on air after one read of it, and needs CPU for x264 where it used to be copied. An FLV that only repeats its header is converted too, since ffprobe does not show the header's bytes.
 
 **What is left.** A named pipe cannot be surveyed. Sound that comes before the first keyframe of a live input or of a TS file is still dropped.
+
+**Wrong guesses.** With its own timestamps, x264 names 90 kHz as its frame rate, and an MP4 export then hid the last picture. We first blamed `-fps_mode vfr`. The muxer's wait of 2 s for the first picture passed a test with 1 s of early sound, and failed the reproduction's 3 s.

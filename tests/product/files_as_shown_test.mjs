@@ -82,7 +82,7 @@ test("AAC with a layout of its own plays for a viewer who joins late", () =>
 
 test("sound that begins before the picture gets black pictures", () =>
   Show.of(async (show) => {
-    await succeeds(show.ffmpeg(`-itsoffset 1 ${PICTURES} ${TONE} -t 2 ${CODECS} -fps_mode passthrough show.mkv`));
+    await succeeds(show.ffmpeg(`-itsoffset 3 ${PICTURES} ${TONE} -t 4 ${CODECS} -fps_mode passthrough show.mkv`));
     await send(show, "show.mkv");
     const [video, audio] = [await frames(show, "sent.ts", "v"), await frames(show, "sent.ts", "a")];
     assert.ok(Number(video[0].pkt_pos) < Number(audio[2].pkt_pos), "sound comes before the first keyframe");

@@ -33,6 +33,8 @@ class Selector {
         is_video ? video_encoder(track, place) : audio_encoder(track, place);
     options_ += fmt::format(" -map 0:{} -c:{} {}", track.index, place, encoder.value_or("copy"));
     copies_video_ = copies_video_ || (is_video && !encoder);
+    // Audio that overtook the first converted picture would come before the first keyframe, and be lost.
+    if (is_video && encoder) lead_ = std::max<Duration>(lead_, 2s + from_ms(1000 * head_start_s(track)));
     if (encoder) converted_.push_back(name);
     // By itself FFmpeg repeats the parameter sets only at IDR frames, but viewers start at any keyframe.
     if (!encoder && track.is_avc) options_ += fmt::format(" -bsf:{} h264_mp4toannexb,dump_extra", place);
@@ -42,8 +44,7 @@ class Selector {
     TrackSelection selection{
         split(file_.input_options + (file_.lacks_pts && copies_video_ ? " -fflags +genpts" : "")),
         split(options_ + program_options())};
-    // Audio that overtook the first converted picture would come before the first keyframe, and be lost.
-    if (has_video_ && !copies_video_) selection.lead = 2s;
+    selection.lead = lead_;
     if (!left_out_.empty()) {
       selection.news.push_back(
           fmt::format("left out the file's track(s) {}: {}", fmt::join(left_out_, ", "), kWhatIsSent));
@@ -57,15 +58,19 @@ class Selector {
   }
 
  private:
-  // A stream begins with a picture, so sound that comes earlier needs black ones.
-  [[nodiscard]] std::string leader(const Track& video) const {
-    double head_start_s = 0;
+  [[nodiscard]] double head_start_s(const Track& video) const {
+    double most = 0;
     for (const Track& track : file_.tracks) {
       if (track.type == "audio" && track.start_s && video.start_s)
-        head_start_s = std::max(head_start_s, *video.start_s - *track.start_s);
+        most = std::max(most, *video.start_s - *track.start_s);
     }
-    if (head_start_s < kUsualHeadStartS) return "";
-    return fmt::format(",setpts=PTS-{0}/TB,tpad=start_duration={0}", head_start_s);
+    return most;
+  }
+
+  // A stream begins with a picture, so sound that comes earlier needs black ones.
+  [[nodiscard]] std::string leader(const Track& video) const {
+    if (head_start_s(video) < kUsualHeadStartS) return "";
+    return fmt::format(",setpts=PTS-{0}/TB,tpad=start_duration={0}", head_start_s(video));
   }
 
   // Without a PTS, only a decoder can tell in what order B-frames are shown.
@@ -76,7 +81,9 @@ class Selector {
       return std::nullopt;
     return fmt::format(
         "libx264 -preset:{0} veryfast -tune:{0} zerolatency -crf:{0} 20 -maxrate:{0} 4500k "
-        "-bufsize:{0} 2000k -x264-params:{0} force-cfr=0:fps=30 -fps_mode:{0} vfr -enc_time_base:{0} 1/90000 "
+        "-bufsize:{0} 2000k -x264-params:{0} force-cfr=0:fps=30 -fps_mode:{0} passthrough -enc_time_base:{0} "
+        "1/90000 "
+        "-bsf:{0} h264_metadata=tick_rate=60 "  // Or players take the time base for the frame rate.
         "-force_key_frames:{0} expr:if(n_forced,gte(t,prev_forced_t+0.999),1) "
         "-filter:{0} crop=2*trunc(iw/2):2*trunc(ih/2),format=yuv420p{1}",
         place, leader(track));
@@ -105,6 +112,7 @@ class Selector {
   }
 
   const FileSurvey& file_;
+  Duration lead_ = kUsualLead;
   bool copies_video_ = false;
   bool has_video_ = false;
   std::map<int, std::size_t> places_;  // In the output, by the index in the file.
