@@ -3,6 +3,8 @@
 const headers = { Authorization: `Bearer ${location.pathname.split("/").at(-2)}` };
 const NO_ANSWER = "“mixcast broadcast” did not confirm that. Check that it is running, and try again.";
 
+let answeredOrders = 0;
+
 /**
  * Resolves to the answer, or to null if there is none.
  * @param {string} path
@@ -21,7 +23,10 @@ function read(path) {
  */
 export async function follow(path, render) {
   for (;;) {
-    render(await read(path));
+    const before = answeredOrders;
+    const answer = await read(path);
+    if (answeredOrders !== before) continue; // It may be older than that change.
+    render(answer);
     await new Promise((resolve) => setTimeout(resolve, 1000));
   }
 }
@@ -41,5 +46,7 @@ export async function order(method, path, content) {
   } catch {
     alert(NO_ANSWER);
     return false;
+  } finally {
+    answeredOrders++;
   }
 }

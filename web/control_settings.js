@@ -5,10 +5,10 @@ import { follow, order } from "./control_api.js";
 const field = (/** @type {string} */ id) => /** @type {HTMLInputElement} */ (document.getElementById(id));
 
 /**
- * What the organizer has typed and not saved. Only that is sent, so a script's other changes stay.
- * @type {{title?: string, starts_at?: string | null}}
+ * The fields that the organizer has changed and not saved. Only those are sent, so a script's other changes stay.
+ * @type {Set<string>}
  */
-let unsaved = {};
+const unsaved = new Set();
 /** @type {{id: string, description: string, can_drop: boolean} | undefined} */
 let encoder;
 
@@ -21,21 +21,25 @@ function localTime(moment) {
 /** @param {{title: string, starts_at: string | null, poster: object | null}} page */
 export function showPage(page) {
   const fill = (/** @type {string} */ id, /** @type {string} */ value) => {
-    if (field(id).value !== value && document.activeElement !== field(id)) field(id).value = value;
+    if (!unsaved.has(id) && field(id).value !== value && document.activeElement !== field(id)) field(id).value = value;
   };
-  if (!("title" in unsaved)) fill("title", page.title);
-  if (!("starts_at" in unsaved)) fill("starts-at", page.starts_at ? localTime(page.starts_at) : "");
+  fill("title", page.title);
+  fill("starts-at", page.starts_at ? localTime(page.starts_at) : "");
   field("remove-poster").hidden = !page.poster;
 }
 
-field("title").addEventListener("input", () => (unsaved.title = field("title").value));
-field("starts-at").addEventListener("input", () => {
-  const { value } = field("starts-at");
-  unsaved.starts_at = value ? new Date(value).toISOString() : null;
-});
+for (const id of ["title", "starts-at"]) field(id).addEventListener("input", () => unsaved.add(id));
 field("page").addEventListener("submit", async (event) => {
   event.preventDefault();
-  if (await order("PATCH", "page", unsaved)) unsaved = {};
+  const sent = new Map(Array.from(unsaved, (id) => [id, field(id).value]));
+  const start = sent.get("starts-at");
+  await order("PATCH", "page", { title: sent.get("title"), starts_at: start === "" ? null : start && new Date(start).toISOString() });
+  // Whether it was taken or refused, the field shows what is stored, unless the organizer has typed on.
+  for (const [id, value] of sent) {
+    if (field(id).value !== value) continue;
+    unsaved.delete(id);
+    field(id).blur();
+  }
 });
 field("poster").addEventListener("change", async () => {
   const picture = field("poster").files?.[0];
@@ -44,9 +48,14 @@ field("poster").addEventListener("change", async () => {
 });
 field("remove-poster").addEventListener("click", () => order("DELETE", "poster"));
 
-field("new-key").addEventListener("click", () => {
+field("new-key").addEventListener("click", async () => {
   const key = Array.from(crypto.getRandomValues(new Uint8Array(12)), (byte) => byte.toString(16).padStart(2, "0")).join("");
-  if (confirm("Make a new stream key? An encoder that is on air stays on, but needs the new key to reconnect.")) order("PUT", "stream-key", { key });
+  if (!confirm("Make a new stream key? An encoder that is on air stays on, but needs the new key to reconnect.")) return;
+  // The rows with the new key will have buttons of their own.
+  const buttons = Array.from(field("addresses").querySelectorAll("button")).filter((each) => each.previousElementSibling?.textContent?.includes("•"));
+  for (const button of buttons) button.disabled = true;
+  if (await order("PUT", "stream-key", { key })) return;
+  for (const button of buttons) button.disabled = false;
 });
 field("drop").addEventListener("click", () => {
   if (encoder && confirm(`Drop ${encoder.description}? It can reconnect unless the stream key has changed.`)) order("DELETE", `encoders/${encoder.id}`);

@@ -206,6 +206,7 @@ sharing.checked = storage.get("sharing") ?? sharesByDefault();
 sharing.addEventListener("change", () => {
   storage.set("sharing", sharing.checked);
   peer?.limitUpload(uploadLimit());
+  if (!sharing.matches(":focus-visible")) sharing.blur(); // After a click, the space bar is meant for the player.
 });
 addEventListener("hashchange", () => location.reload());
 addEventListener("pagehide", leave);

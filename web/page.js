@@ -28,7 +28,12 @@ export async function poll(url, intervalMs, render) {
 document.addEventListener("click", async ({ target }) => {
   if (!target.matches(".copy button")) return;
   const code = target.previousElementSibling;
-  await navigator.clipboard.writeText(code.dataset.secret ?? code.textContent);
+  const text = code.dataset.secret ?? code.textContent;
+  try {
+    await navigator.clipboard.writeText(text);
+  } catch {
+    return void prompt("The browser gives this page no clipboard. Copy it from here:", text);
+  }
   target.textContent = "Copied";
   setTimeout(() => (target.textContent = "Copy"), 1500);
 });

@@ -1,0 +1,68 @@
+// The control room sends and shows only what the organizer meant, and a fan's keys upload nothing unasked.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { Api } from "./api.mjs";
+import { hasWasm, openPage } from "./browser.mjs";
+import { Show, until } from "./harness.mjs";
+
+const inRoom = (story) =>
+  Show.of(async (show) => {
+    await show.broadcast("--input", `rtmp://${show.origin}:1935`, "--no-port-mapping", "--title", "Stored", "--starts-at", "2099-06-01T19:00Z");
+    const room = await openPage(show, show.control);
+    const dialogs = [];
+    room.on("dialog", (dialog) => dialogs.push(dialog.defaultValue() || dialog.message()) && dialog.accept());
+    await until("the form is filled", async () => (await room.inputValue("#title")) === "Stored");
+    await story(room, new Api(show.control), dialogs);
+  });
+
+test("a year of five digits changes no start", () =>
+  inRoom(async (room, api) => {
+    const before = await api.get("page");
+    const sent = [];
+    room.on("request", (request) => request.method() === "PATCH" && sent.push(request.postDataJSON()));
+    await room.fill("#starts-at", "2098-06-01T19:00");
+    await room.fill("#starts-at", "20981-06-01T19:00");
+    await room.click("#save-page");
+    assert.notEqual(await room.$eval("#starts-at", (input) => input.validationMessage), "");
+    assert.deepEqual([sent, await api.get("page")], [[], before]);
+  }));
+
+test("what is typed during a slow Save is kept, and a refused title gives way to the stored one", () =>
+  inRoom(async (room, api) => {
+    await room.route("**/api/v1/page", (route) => room.fill("#title", "Second").then(() => route.continue()), { times: 1 });
+    await room.fill("#title", "First");
+    await Promise.all([room.waitForResponse("**/api/v1/page"), room.click("#save-page")]);
+    await room.click("#save-page");
+    await until("the later text is stored", async () => (await api.get("page")).title === "Second");
+
+    await room.fill("#title", "x".repeat(201));
+    await room.press("#title", "Enter");
+    await until("the form shows the stored title", async () => (await room.inputValue("#title")) === "Second");
+  }));
+
+test("Copy never gives a replaced key, and needs no clipboard", () =>
+  inRoom(async (room, api, dialogs) => {
+    const old = await api.get("stream-key");
+    await room.evaluate(() => Object.defineProperty(navigator, "clipboard", { value: undefined }));
+    await room.click("#new-key");
+    await room.click("#addresses .copy:has-text('OBS stream key') button");
+    await until("the key is offered", () => dialogs.length === 2);
+    assert.notEqual(dialogs[1], old.key);
+    assert.deepEqual(await api.get("stream-key"), { key: dialogs[1] });
+  }));
+
+test("the space bar does not turn sharing back on after a click, but does for the keyboard", { skip: !hasWasm }, () =>
+  Show.of(async (show) => {
+    await show.broadcast("--input", `rtmp://${show.origin}:1935`, "--no-port-mapping");
+    const page = await openPage(show, show.page);
+    await until("it shares by default", () => page.isChecked("#sharing"));
+    await page.uncheck("#sharing");
+    await page.keyboard.press("Space");
+    assert.equal(await page.isChecked("#sharing"), false);
+    await page.press("#sharing", "Space");
+    await page.keyboard.press("Space");
+    await page.keyboard.press("Space");
+    assert.equal(await page.isChecked("#sharing"), true);
+    assert.equal(await page.evaluate(() => document.activeElement.id), "sharing");
+  }));
