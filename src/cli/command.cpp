@@ -52,7 +52,9 @@ CLI::Validator decimal(double least, double most) {
     const auto [stop, error] = std::from_chars(text.data(), end, value);
     if (stop != end || error != std::errc{} || !(least <= value && value <= most))
       return fmt::format("'{}' is not a number from {} to {}", text, least, most);
-    text = fmt::format("{}", value);
+    // A point stays, so that a flag for whole numbers refuses it: many write five thousand as 5.000.
+    const bool has_point = text.find('.') != std::string::npos;
+    text = has_point && value == std::trunc(value) ? fmt::format("{:.1f}", value) : fmt::format("{}", value);
     return std::string{};
   };
   return {check, ""};
@@ -100,7 +102,10 @@ CLI::Option* add_origin_limits(CLI::App& command, OriginOptions& options, Origin
           "--keep-mb", [&](std::uint64_t mb) { options.retention.keep_bytes = mb * 1'000'000; },
           "Keep the newest N MB of the recording, and delete what is older; by default all is kept")
       ->type_name("N")
-      ->transform(decimal(1, 1e9));
+      ->transform(decimal(1, 1e9))
+      ->check([](const std::string& text) {
+        return text.find('.') == std::string::npos ? "" : "write a whole number without a point, as in 5000";
+      });
   // Keeps the show on air when the disk fills. Off, since it deletes what cannot be replaced. Turn it on if
   // the live show matters more than its recording. The gain was not measured (journal/archive.md).
   command.add_flag("--oldest-gives-way", options.retention.oldest_gives_way,

@@ -46,7 +46,8 @@ class Shows : public ::testing::Test {
   // Each begins as a start does.
   [[nodiscard]] bool give_way() const {
     note_ordinals(data);
-    return Retention{.oldest_gives_way = true}.give_way(data, 1);
+    Disk real;
+    return Retention{.oldest_gives_way = true}.give_way(data, 1, real);
   }
   [[nodiscard]] bool prune(std::uint64_t keep_bytes) const {
     note_ordinals(data);

@@ -90,7 +90,7 @@ TEST_F(Kept, AnOldShowThatWasOnlyKeptGivesWayBeforeTheNext) {
   read(show, 0, 100, -168h);
   sweep();
   for (const int from : {200, 300}) store(from, from + 100);
-  ASSERT_TRUE(Retention{.oldest_gives_way = true}.give_way(folder, 1));
+  ASSERT_TRUE(Retention{.oldest_gives_way = true}.give_way(folder, 1, disk));
   EXPECT_THAT(files(), IsEmpty());
   EXPECT_TRUE(exports(show.frames(200, 400), {.event = "last"}));
   EXPECT_THAT(holes({.event = "last"}), IsEmpty());
@@ -271,7 +271,8 @@ TEST_F(Kept, ItCountsTowardsWhatIsToBeKept) {
   const Recording stored = Recording::open(folder).value();
   for (const Clip& clip : stored.clips()) bytes += clip.size;
   for (const Path& file : files()) bytes += std::filesystem::file_size(file);
-  known_issue([&] { EXPECT_LE(bytes, kAllowed * 17 / 16); });
+  EXPECT_LE(bytes, kAllowed * 17 / 16);
+  EXPECT_GE(archive_bytes(folder) + size_of(files().at(0)), kAllowed);
 }
 
 TEST_F(Kept, DamageFailsTheExport) {

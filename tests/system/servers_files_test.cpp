@@ -56,6 +56,14 @@ TEST_F(ServersFiles, TheConfigurationNamesTheArchive) {
   expect_only_the_other_pruned();
 }
 
+TEST_F(ServersFiles, FiveThousandWithAPointIsNotTakenForFive) {
+  EXPECT_EQ(run("MIXCAST_DATA", other, {"archive", "prune", "--keep-mb", "5.000"}), 2);
+  EXPECT_THAT(program->errors(), HasSubstr("--keep-mb"));
+  std::ofstream{config, std::ios::app} << "keep_mb = 5.000\n";
+  EXPECT_GT(run("MIXCAST_CONFIG", config, {"check", "broadcast"}), 0);
+  EXPECT_THAT(program->errors(), HasSubstr("whole number"));
+}
+
 TEST_F(ServersFiles, TwoRolesThatDifferNeedTheFlag) {
   std::ofstream{config, std::ios::app} << "[origin]\ndata = " << usual << "\n";
   EXPECT_EQ(run("MIXCAST_CONFIG", config, prune), 1);

@@ -9,15 +9,14 @@
 #include "origin/archive/archive_reader.h"
 #include "origin/archive/catalog.h"
 #include "origin/archive/evidence.h"
+#include "origin/archive/freed_room.h"
+#include "origin/archive/kept/files.h"
 #include "origin/archive/old_formats.h"
 
 namespace mixcast {
 namespace {
 
 constexpr std::size_t kZerosAhead = 512 << 10;
-// Some file systems count a removed file's room as free only seconds later, and with snapshots never.
-constexpr Duration kWaitForRoom = 1s;
-constexpr int kMostGivenWay = 6;  // Times, for one write.
 
 Result<Fd> lock_folder(const Path& folder) {
   Fd lock{::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
@@ -41,6 +40,7 @@ bool was_unlinked(const Fd& chunk) {
 
 Result<Archive> Archive::open(const Path& folder, Disk& disk, Retention retention, SegmentId witnessed) {
   return open_in(folder, folder, disk, retention, witnessed).and_then([&](Archive archive) {
+    raise_marks(folder, disk);
     // A server with partners writes nothing while its disk is full, so it cannot wait for the next chunk.
     if (retention.keep_bytes) {
       if (has_uncounted_events(folder)) note_ordinals(folder);
@@ -85,6 +85,7 @@ Result<> Archive::commit(std::span<const Segment> segments) {
     cut_tail();
     return failure;
   }
+  FreedRoom::of(root_).note_stored(records.size());
   for (const Segment& segment : segments)
     summary_.add(segment, std::exchange(end_, end_ + record_bytes(segment)));
   if (run.event.ordinal != 0 && run.first == first)
@@ -116,11 +117,13 @@ bool Archive::with_room(const std::function<bool()>& attempt) {
     const int cause = errno;
     if (cause != ENOSPC && cause != EDQUOT) return false;
     if (host_now() < give_way_at) continue;
-    const bool gave_way = ++removed <= kMostGivenWay && retention_.give_way_to_segments(root_, full_at_);
+    const bool gave_way =
+        ++removed <= FreedRoom::kMostChunks && retention_.give_way_to_input(root_, full_at_, disk_);
     errno = cause;
     if (!gave_way) return false;
-    give_way_at = host_now() + kWaitForRoom;
+    give_way_at = host_now() + FreedRoom::kWait;
   }
+  if (give_way_at != kLongAgo) FreedRoom::of(root_).note_shown();
   return true;
 }
 
@@ -185,6 +188,12 @@ Result<> Archive::recover_chunk(const Path& path, SegmentId synced) {
   for (const std::size_t offset : chunk->damage) {
     warn(fmt::format("{} is damaged at byte {}; it is left as it is", path.string(), offset));
   }
+  if (chunk->tail == Tail::kUnreadable) {
+    warn(fmt::format("{} cannot be read from byte {} on; it is left as it is", path.string(), chunk->end));
+    return disk_.sync(Fd{::open(path.c_str(), O_WRONLY | O_CLOEXEC)})
+               ? Result<>{}
+               : fail_errno("cannot repair {}", path.string());
+  }
   if (chunk->tail == Tail::kTorn) {
     const bool kept = set_aside(path, chunk->end);
     if (!kept && chunk->tail_has_records) return fail_errno("cannot set the end of {} aside", path.string());
@@ -202,12 +211,15 @@ Result<> Archive::recover_chunk(const Path& path, SegmentId synced) {
 }
 
 bool Archive::set_aside(const Path& path, std::size_t offset) {
-  const auto bytes = read_file(path, SIZE_MAX);
-  if (!bytes || bytes->size() < offset) return false;
+  Bytes tail(std::max(size_of(path), offset) - offset);
+  const Fd chunk{::open(path.c_str(), O_RDONLY | O_CLOEXEC)};
+  if (::pread(chunk.get(), tail.data(), tail.size(), static_cast<off_t>(offset)) != std::ssize(tail) ||
+      tail.empty())
+    return false;
   const Path aside = fmt::format("{}.{}.torn", path.string(), offset);
   const Fd file{::open(aside.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644)};
-  return file && with_room([&] { return disk_.write(file, 0, ByteView{*bytes}.subspan(offset)); }) &&
-         disk_.sync(file) && disk_.sync_entry(aside);
+  return file && with_room([&] { return disk_.write(file, 0, tail); }) && disk_.sync(file) &&
+         disk_.sync_entry(aside);
 }
 
 bool Archive::open_chunk(SegmentId first) {

@@ -3,10 +3,12 @@
 #include <fcntl.h>
 #include <isa-l/crc.h>
 #include <sodium.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <charconv>
 
+#include "origin/archive/disk.h"
 #include "origin/archive/newest.h"
 
 namespace mixcast {
@@ -159,10 +161,39 @@ std::size_t next_magic(ByteView bytes, std::size_t offset) {
   return std::ranges::search(bytes.subspan(offset + 1), kMagic).begin() - bytes.begin();
 }
 
+// A part of a file. Pages that the disk refuses are filled with what is neither a record nor zeros.
+struct Pages {
+  Bytes bytes;
+  std::size_t refused_until = 0;
+  int error = 0;  // If nothing could be read.
+};
+
+Pages read_pages(const Fd& file, std::size_t offset, std::size_t most) {
+  constexpr std::size_t kPageBytes = 4096;
+  struct stat status {};
+  if (fstat(file.get(), &status) != 0) return {.error = errno};
+  Pages pages{Bytes(std::min(most, std::max<std::size_t>(status.st_size, offset) - offset))};
+  bool has_any = false;
+  for (std::size_t done = 0; done < pages.bytes.size();) {
+    const ByteSpan rest = ByteSpan{pages.bytes}.subspan(done);
+    const ByteSpan page = rest.first(std::min(rest.size(), kPageBytes - (offset + done) % kPageBytes));
+    const auto at = static_cast<off_t>(offset + done);
+    ssize_t count = ::pread(file.get(), rest.data(), rest.size(), at);
+    if (count < 0) count = ::pread(file.get(), page.data(), page.size(), at);
+    if (count == 0) pages.bytes.resize(done);
+    has_any = has_any || count > 0;
+    done += count < 0 ? page.size() : count;
+    if (count >= 0) continue;
+    pages.error = errno;
+    pages.refused_until = done;
+    std::ranges::fill(page, 0xff);
+  }
+  if (has_any) pages.error = 0;
+  return pages;
+}
+
 Bytes read_edge(const Fd& file, std::size_t offset, std::size_t size = kEdgeBytes) {
-  Bytes bytes(size);
-  bytes.resize(std::max<ssize_t>(::pread(file.get(), bytes.data(), size, static_cast<off_t>(offset)), 0));
-  return bytes;
+  return read_pages(file, offset, size).bytes;
 }
 
 Tail kind_of(ByteView tail) {
@@ -211,11 +242,18 @@ Chunk parse_chunk(ByteView bytes, std::optional<Salt> salt, SegmentId synced) {
 }
 
 Result<Chunk> read_chunk(const Path& path, SegmentId synced) {
-  return salt_in_name(path).and_then([&](std::optional<Salt> salt) {
-    return read_file(path, 4 * kChunkBytes).map([&](const Bytes& bytes) {
-      return parse_chunk(bytes, salt, synced);
-    });
-  });
+  constexpr std::size_t kMostBytes = 4 * kChunkBytes;
+  const auto salt = salt_in_name(path);
+  if (!salt) return fail("{}", salt.error());
+  const Fd file{::open(path.c_str(), O_RDONLY | O_CLOEXEC)};
+  if (!file) return fail_errno("cannot open {}", path.string());
+  const Pages pages = read_pages(file, 0, kMostBytes + 1);
+  errno = pages.error;
+  if (pages.error != 0) return fail_errno("cannot read {}", path.string());
+  if (pages.bytes.size() > kMostBytes) return fail("{} is too large to be what was expected", path.string());
+  Chunk chunk = parse_chunk(pages.bytes, *salt, pages.refused_until > 0 ? kAllSynced : synced);
+  if (pages.refused_until > chunk.end) chunk.tail = Tail::kUnreadable;
+  return chunk;
 }
 
 Result<> read_records(const Path& path, std::size_t offset,
@@ -226,7 +264,9 @@ Result<> read_records(const Path& path, std::size_t offset,
   const Fd file{::open(path.c_str(), O_RDONLY | O_CLOEXEC)};
   if (!file) return fail_errno("cannot read {}", path.string());
   for (bool at_end = false; !at_end;) {
-    const Bytes window = read_edge(file, offset, kWindowBytes);
+    const auto [window, refused_until, error] = read_pages(file, offset, kWindowBytes);
+    errno = error;
+    if (error != 0) return fail_errno("cannot read {}", path.string());
     at_end = window.size() < kWindowBytes;
     std::size_t at = 0;
     while (at < window.size() - (at_end ? 0 : kEdgeBytes)) {
@@ -311,7 +351,7 @@ Result<std::vector<ChunkFile>> list_archive(const Path& folder) {
   std::vector<ChunkFile> files;
   for (const Path& each : {folder, copies_in(folder)}) {
     const bool copies = each != folder;
-    if (copies && ::access(each.c_str(), F_OK) != 0) break;
+    if (copies && !is_there(each)) break;
     const auto paths = list_chunks(each);
     if (!paths) return fail("{}", paths.error());
     for (const Path& path : *paths) {

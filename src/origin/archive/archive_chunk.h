@@ -37,8 +37,8 @@ inline constexpr std::size_t kEnclosedBytes = kChunkBytes * 3 / 2;
 
 enum class Salt : std::uint64_t {};
 
-// Only the newest chunk may have one.
-enum class Tail { kNone, kZeros, kTorn };
+// Only the newest chunk may have one, unless it is damaged. Of an unreadable one the disk refuses a part.
+enum class Tail { kNone, kZeros, kTorn, kUnreadable };
 
 struct Chunk {
   std::vector<Segment> segments;
@@ -55,6 +55,7 @@ Bytes encode_commit(std::span<const Segment> segments, Salt salt, std::size_t of
 // Without a salt, in the earlier format. Unreadable bytes in the last commit are taken for a torn write, and
 // what follows them for a part of it, unless that is numbered up to `synced`, which is known to have been.
 Chunk parse_chunk(ByteView bytes, std::optional<Salt> salt, SegmentId synced = -1);
+// A page that the disk refuses is damage like any other. It fails if the disk refuses all of the file.
 Result<Chunk> read_chunk(const Path& path, SegmentId synced = -1);
 // Visits the readable records from `offset` on, each with its own offset, until `visit` returns false. It
 // reads little more of the file than those.

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "origin/archive/archive_chunk.h"
+#include "origin/archive/disk.h"
 #include "origin/archive/notes.h"
 
 namespace mixcast {
@@ -21,7 +22,7 @@ Result<Chunk> read_live_chunk(const ChunkFile& file) {
 
 // A chunk's numbers are consecutive. Of a damaged end, only the first is known.
 Numbers lost_from(const ChunkFile& file, const Chunk& chunk) {
-  const bool bad_end = !file.may_be_torn && chunk.tail != Tail::kNone;
+  const bool bad_end = chunk.tail == Tail::kUnreadable || (!file.may_be_torn && chunk.tail != Tail::kNone);
   if (chunk.damage.empty() && !bad_end) return {};
   const SegmentId last = chunk.segments.empty() ? file.first - 1 : chunk.segments.back().id;
   Numbers lost{from_to(file.first, last + bad_end)};
@@ -45,13 +46,14 @@ class Merger {
   void add(const ChunkFile& file) {
     auto chunk = read_live_chunk(file);
     if (!chunk) {
-      const bool pruned = seen_.empty() && ::access(file.path.c_str(), F_OK) != 0;
+      const bool pruned = seen_.empty() && !is_there(file.path);
       if (!pruned) unreadable_ = fail("{}", chunk.error());
       return;
     }
     if (Numbers lost = lost_from(file, *chunk) & from_to(range_.first, range_.last); !lost.empty())
       damaged_.emplace_back(file.path, std::move(lost));
-    if (chunk->tail == Tail::kZeros && !chunk->segments.empty()) zeroed_.add(chunk->segments.back().id + 1);
+    const bool may_be_zeros = chunk->tail == Tail::kZeros || chunk->tail == Tail::kUnreadable;
+    if (may_be_zeros && !chunk->segments.empty()) zeroed_.add(chunk->segments.back().id + 1);
     for (Segment& segment : chunk->segments) {
       if (segment.previous + 1 < segment.id) skipped_.add(segment.previous + 1);
       if (!range_.contains(segment.id) || contains(seen_, segment.id)) continue;

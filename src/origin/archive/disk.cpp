@@ -33,6 +33,10 @@ std::optional<std::uint64_t> Disk::free_bytes(const Path& folder) {
   return error ? std::nullopt : std::optional{available};
 }
 
+bool is_there(const Path& path) {
+  return ::access(path.c_str(), F_OK) == 0 || (errno != ENOENT && errno != ENOTDIR);
+}
+
 bool create_folders(const Path& folder, Disk& disk) {
   Path partial;
   for (const Path& name : folder) {

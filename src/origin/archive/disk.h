@@ -22,6 +22,9 @@ class Disk {
   [[nodiscard]] virtual std::optional<std::uint64_t> free_bytes(const Path& folder);
 };
 
+// False only if the disk says that it is not. One that cannot tell fails the read that follows.
+[[nodiscard]] bool is_there(const Path& path);
+
 // Makes the name of every level durable, also of those that exist: whoever made them need not have.
 [[nodiscard]] bool create_folders(const Path& folder, Disk& disk);
 

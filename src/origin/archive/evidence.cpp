@@ -46,8 +46,6 @@ void give_date(const Path& folder) {
   for (const Path& each : {draft, folder / kDated}) ::unlink(each.c_str());
 }
 
-bool is_there(const Path& path) { return ::access(path.c_str(), F_OK) == 0; }
-
 // No program can set it.
 std::optional<EventTime> birth_of(const Path& file) {
   struct statx status {};

@@ -2,7 +2,8 @@
 
 #include <fcntl.h>
 
-#include "origin/archive/kept/files.h"
+#include "origin/archive/freed_room.h"
+#include "origin/archive/kept/allowance.h"
 #include "origin/archive/old_formats.h"
 
 namespace mixcast {
@@ -124,6 +125,41 @@ Result<> remove_chunks(const Path& folder, Files all, std::set<const ChunkFile*>
   return noted ? noted : note();
 }
 
+// Both return how many bytes have gone.
+std::uint64_t remove_oldest(const Path& folder, Files files, std::uint64_t bytes) {
+  std::uint64_t freed = 0;
+  std::set<const ChunkFile*> doomed;
+  for (ByAge order{files}; freed < bytes;) {
+    const ChunkFile* file = order.next();
+    if (file == nullptr) break;
+    freed += give_up_kept_before(folder, *file, bytes - freed);
+    if (freed >= bytes || file == &files.back()) continue;
+    doomed.insert(file);
+    freed += file->bytes;
+  }
+  remove_chunks(folder, files, doomed).or_else(warn);
+  for (const ChunkFile* file : doomed) freed -= is_there(file->path) ? file->bytes : 0;
+  return freed;
+}
+
+std::uint64_t remove_oldest_or_kept(const Path& folder, Files files, std::uint64_t bytes) {
+  const std::uint64_t freed = remove_oldest(folder, files, bytes);
+  return freed > 0 ? freed : give_up_oldest_kept(folder, bytes);
+}
+
+bool ask_for_room(const Path& folder, std::uint64_t bytes, Disk& disk, decltype(remove_oldest)& remove) {
+  const auto files = list_archive(folder);
+  if (!files) return false;
+  bytes = std::max<std::uint64_t>(bytes, 1);
+  FreedRoom& freed = FreedRoom::of(folder);
+  std::uint64_t largest = kSmallestChunk;
+  for (const ChunkFile& file : *files) largest = std::max(largest, file.bytes);
+  freed.note_free(disk.free_bytes(folder));
+  const bool comes = freed.ask(host_now(), bytes, largest, [&] { return remove(folder, *files, bytes); });
+  freed.note_free(disk.free_bytes(folder));
+  return comes;
+}
+
 }  // namespace
 
 std::size_t Retention::make_room(const Path& folder, Disk& disk) const {
@@ -136,31 +172,16 @@ std::size_t Retention::make_room(const Path& folder, Disk& disk) const {
   // The room of what is removed may show only later, so this counts bytes, and takes at most twice what
   // comes.
   if (const std::uint64_t reserve = kChunksInReserve * size; free < reserve)
-    std::ignore = give_way(folder, std::min<std::uint64_t>(reserve - free, 2 * size));
+    std::ignore = give_way(folder, std::min<std::uint64_t>(reserve - free, 2 * size), disk);
   return size;
 }
 
-bool Retention::give_way(const Path& folder, std::uint64_t bytes) const {
-  const auto files = oldest_gives_way ? list_archive(folder) : std::vector<ChunkFile>{};
-  if (!files || files->empty()) return false;
-  bytes = std::max<std::uint64_t>(bytes, 1);
-  std::uint64_t freed = 0;
-  std::set<const ChunkFile*> doomed;
-  for (ByAge order{*files}; freed < bytes;) {
-    const ChunkFile* file = order.next();
-    if (file == nullptr) break;
-    freed += give_up_kept_before(folder, *file, bytes - freed);
-    if (freed >= bytes || file == &files->back()) continue;
-    doomed.insert(file);
-    freed += file->bytes;
-  }
-  if (doomed.empty()) return freed > 0;
-  return remove_chunks(folder, *files, doomed).or_else(warn) ||
-         ::access((*doomed.begin())->path.c_str(), F_OK) != 0;
+bool Retention::give_way(const Path& folder, std::uint64_t bytes, Disk& disk) const {
+  return oldest_gives_way && ask_for_room(folder, bytes, disk, remove_oldest);
 }
 
-bool Retention::give_way_to_segments(const Path& folder, std::uint64_t bytes) const {
-  return give_way(folder, bytes) || (oldest_gives_way && give_up_oldest_kept(folder, bytes) > 0);
+bool Retention::give_way_to_input(const Path& folder, std::uint64_t bytes, Disk& disk) const {
+  return oldest_gives_way && ask_for_room(folder, bytes, disk, remove_oldest_or_kept);
 }
 
 namespace {
@@ -187,6 +208,12 @@ Result<std::vector<ChunkFile>> list_without_zeros(const Path& folder) {
   });
 }
 
+std::uint64_t kept_after(const ChunkFile& file, const OnlyKept& kept) {
+  if (kept.bytes_after(EventTime::min()) == 0) return 0;
+  const auto edges = read_chunk_edges(file);
+  return edges && !edges->segments.empty() ? kept.bytes_after(edges->segments.back().born) : 0;
+}
+
 // Kept input that is older than this lies before something that goes, and before all that stays.
 Held::Edge earliest_of(Files files, const std::set<const ChunkFile*>& doomed, const ChunkFile& latest) {
   Held::Edge edge{.id = latest.first, .born = birth_in_chunk(latest.path).value_or(EventTime::min())};
@@ -207,8 +234,11 @@ Result<> prune_archive(const Path& folder, std::uint64_t keep_bytes, Zeros zeros
   for (const ChunkFile& file : *files) left += file.bytes;
   std::set<const ChunkFile*> doomed;
   const ChunkFile* latest = nullptr;
+  const OnlyKept kept{folder};
   for (ByAge order{*files}; const ChunkFile* file = order.next();) {
-    if ((left -= file->bytes) < std::max<std::uint64_t>(keep_bytes, 1)) break;
+    left -= file->bytes;
+    const std::uint64_t least = std::max<std::uint64_t>(keep_bytes, 1);
+    if (left < least && left + kept_after(*file, kept) < least) break;
     if (file != &files->back()) doomed.insert(latest = file);
   }
   if (latest != nullptr) prune_kept_before(folder, earliest_of(*files, doomed, *latest));

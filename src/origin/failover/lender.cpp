@@ -9,6 +9,7 @@ constexpr SegmentId kMostInRead = 512;
 // So few segments are the live stream, which is not paced.
 constexpr std::size_t kLive = 64;
 constexpr Duration kLongestBurst = 100ms;
+constexpr std::uint64_t kMostUnpaced = 2 << 20;  // In one burst.
 constexpr Duration kReadAgain = 1s;
 constexpr std::size_t kMostNotes = 10'000;
 
@@ -44,6 +45,7 @@ void Lender::handle_read(Instant now, WasRead read) {
 std::optional<Output> Lender::poll(Instant now, const Shelf& shelf, std::optional<Rate> rate) {
   // The first word is what we offer, so that a partner knows that it is behind before it stores anything.
   const bool introduced = next_holdings_ != kLongAgo;
+  if (!introduced) matched_bytes_ = shelf.published_bytes();
   if (introduced && told_version_ != shelf.notes_version())
     return LinkMessage{link_, encode(untold_notes(shelf))};
   if (now >= read_again_at_) {
@@ -51,12 +53,9 @@ std::optional<Output> Lender::poll(Instant now, const Shelf& shelf, std::optiona
     read_again_at_ = kNever;
   }
   if (const auto read = introduced ? fetch(shelf) : std::nullopt) return *read;
-  if (!queue_.empty() && unconfirmed_bytes_ < kWindowBytes &&
-      (now >= next_paced_ || !rate || !has_backlog(shelf))) {
+  if (!queue_.empty() && unconfirmed_bytes_ < kWindowBytes && take_turn(now, shelf, rate)) {
     Segment segment = std::move(queue_.front());
     queue_.pop_front();
-    if (rate && has_backlog(shelf))
-      next_paced_ = std::max(next_paced_, now - kLongestBurst) + rate->time_for(std::ssize(segment.media));
     unconfirmed_.emplace_back(segment.id, segment.size);
     unconfirmed_bytes_ += segment.size;
     return LinkMessage{link_, encode(Copy{std::move(segment)})};
@@ -64,6 +63,24 @@ std::optional<Output> Lender::poll(Instant now, const Shelf& shelf, std::optiona
   if (now < next_holdings_) return std::nullopt;
   next_holdings_ = now + kHoldingsPeriod;
   return LinkMessage{link_, encode(shelf.offered())};
+}
+
+// Whether the first in the queue may go now.
+bool Lender::take_turn(Instant now, const Shelf& shelf, std::optional<Rate> rate) {
+  const std::uint64_t published = shelf.published_bytes();
+  const std::size_t bytes = queue_.front().media.size();
+  matched_bytes_ = published - std::min(published - matched_bytes_, kMostUnpaced);
+  if (!rate || !has_backlog(shelf)) {
+    matched_bytes_ = published;
+  } else if (matched_bytes_ + bytes <= published) {
+    matched_bytes_ += bytes;
+  } else if (now >= next_paced_) {
+    next_paced_ =
+        std::max(next_paced_, now - kLongestBurst) + rate->time_for(static_cast<std::int64_t>(bytes));
+  } else {
+    return false;
+  }
+  return true;
 }
 
 // Those about spares are many, so each is sent once. The others are judged together.

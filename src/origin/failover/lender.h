@@ -14,12 +14,13 @@ class Lender {
 
   void handle_holdings(Instant now, const Numbers& theirs);
   void handle_read(Instant now, WasRead read);
-  // `rate` is for catching up, which shares the uplink with the show.
+  // `rate` is for catching up, which shares the uplink with the show. It comes on top of the stream's own.
   [[nodiscard]] std::optional<Output> poll(Instant now, const Shelf& shelf, std::optional<Rate> rate);
 
   [[nodiscard]] Instant heard() const { return heard_; }
 
  private:
+  [[nodiscard]] bool take_turn(Instant now, const Shelf& shelf, std::optional<Rate> rate);
   [[nodiscard]] Notes untold_notes(const Shelf& shelf);
   [[nodiscard]] std::optional<Read> fetch(const Shelf& shelf);
   [[nodiscard]] bool has_backlog(const Shelf& shelf) const;
@@ -36,6 +37,7 @@ class Lender {
   std::set<Note> told_;
   std::deque<Segment> queue_;
   Instant next_paced_ = kLongAgo;
+  std::uint64_t matched_bytes_ = 0;  // As many bytes as are published go unpaced. This many have.
   std::deque<std::pair<SegmentId, std::size_t>> unconfirmed_;
   std::size_t unconfirmed_bytes_ = 0;
 };

@@ -24,6 +24,7 @@ void Shelf::add_published(const Segment& segment) {
   taken_.add(segment.id);
   offered_.add(segment.id);
   published_.push_back(segment);
+  published_bytes_ += segment.media.size();
   if (published_.size() > kInMemory) published_.pop_front();
 }
 

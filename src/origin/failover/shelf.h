@@ -54,6 +54,8 @@ class Shelf {
   [[nodiscard]] const Numbers& offered() const { return offered_; }
   [[nodiscard]] const Copied& copied() const { return copied_; }
   [[nodiscard]] const Segment* in_memory(SegmentId id) const;
+  // Of all that add_published() has been given.
+  [[nodiscard]] std::uint64_t published_bytes() const { return published_bytes_; }
   // Since when a copy has waited for the disk, or kNever.
   [[nodiscard]] Instant waiting_since() const {
     return unwritten_.empty() ? kNever : unwritten_.front().first;
@@ -73,6 +75,7 @@ class Shelf {
   std::uint64_t notes_version_ = 1;
   Copied copied_;
   std::deque<Segment> published_;
+  std::uint64_t published_bytes_ = 0;
   std::deque<std::pair<Instant, Segment>> unwritten_;
   std::size_t writing_ = 0;  // The first so many of those.
   std::deque<std::pair<Instant, SegmentId>> fresh_copies_;

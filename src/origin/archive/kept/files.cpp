@@ -19,8 +19,6 @@ std::string writer_of(const Path& file) {
 
 constexpr std::size_t kHeldBytes = 2 * (6 + 6 + 8);
 
-bool is_there(const Path& path) { return ::access(path.c_str(), F_OK) == 0; }
-
 std::array<Path, 2> marks_of(const Path& file) {
   return {held_beside(file), file.parent_path().parent_path() / file.filename().replace_extension(".owed")};
 }
@@ -82,6 +80,8 @@ std::optional<KeptLoss> loss_in(const Path& file, std::optional<Held> held, cons
                     fmt::format("{} is missing, or was removed to make room", file.string())};
   if (!chunk) return std::nullopt;
   const std::vector<Segment>& cuts = chunk->segments;
+  if (chunk->tail == Tail::kUnreadable && !held)
+    return KeptLoss{file, {}, fmt::format("the end of {} cannot be read", file.string())};
   if (chunk->damage.empty() && !(held && (cuts.empty() || cuts.back().id < held->last.id)))
     return std::nullopt;
   return KeptLoss{file, held ? *held : Held{Held::Edge::of(cuts.front()), Held::Edge::of(cuts.back())},
@@ -98,6 +98,23 @@ std::optional<Held> edges_of(const Path& file) {
   const std::vector<Segment> cuts = read_chunk(file).value_or(Chunk{}).segments;
   if (cuts.empty()) return std::nullopt;
   return Held{Held::Edge::of(cuts.front()), Held::Edge::of(cuts.back())};
+}
+
+// The mark, with the records that the file has beyond it.
+Held raised(const Path& file, Held mark) {
+  const auto goes_on = [&](const Result<Chunk>& chunk) {
+    return chunk && !chunk->segments.empty() && chunk->segments.back().id > mark.last.id;
+  };
+  if (!goes_on(read_chunk_edges({.path = file, .bytes = size_of(file), .synced = mark.last.id}))) return mark;
+  // Only the whole file shows whether those are part of a torn write.
+  if (const auto all = read_chunk(file, mark.last.id); goes_on(all))
+    mark.last = Held::Edge::of(all->segments.back());
+  return mark;
+}
+
+// Whether its writer's next file proves that the mark is not behind.
+bool is_final(const Held& mark, std::span<const Path> writer, const Path& file) {
+  return &file != &writer.back() && first_in_chunk((&file)[1]) == mark.last.id + 1;
 }
 
 std::uint64_t give_up(const Path& data, std::uint64_t bytes, const std::function<bool(const Held&)>& may_go) {
@@ -161,6 +178,19 @@ std::set<EventTime> births_of_kept(const Path& data) {
   return births;
 }
 
+void raise_marks(const Path& data, Disk& disk) {
+  for (const std::vector<Path>& writer :
+       by_writer(list_owed(data).or_else(warn).value_or(std::set<Path>{}))) {
+    for (const Path& file : writer) {
+      const auto mark = read_mark(held_beside(file));
+      const auto held = !mark ? edges_of(file) : is_final(*mark, writer, file) ? mark : raised(file, *mark);
+      if (!held || (mark && mark->last.id == held->last.id)) continue;
+      // The last process may have died between a write and its sync.
+      if (disk.sync(Fd{::open(file.c_str(), O_WRONLY | O_CLOEXEC)})) note_held(file, *held);
+    }
+  }
+}
+
 void note_held(const Path& file, const Held& held) {
   write_mark(held_beside(file), held);
   note_owed(file, held);
@@ -172,7 +202,8 @@ void note_owed(const Path& file, const Held& held) {
 }
 
 void seal_kept(const Path& file) {
-  Fd{::open(seal_beside(file).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644)};
+  if (Fd{::open(seal_beside(file).c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644)})
+    std::ignore = Disk{}.sync_entry(file);
 }
 
 bool is_sealed(const Path& file) { return is_there(seal_beside(file)); }
@@ -202,9 +233,12 @@ std::set<Path> list_needless(const Path& data) {
 }
 
 void prune_kept_before(const Path& data, const Held::Edge& bound) {
+  const auto is_before = [&](const Held& held) {
+    return held.last.born < bound.born && held.last.previous < bound.id;
+  };
   for (const Path& file : list_owed(data).value_or(std::set<Path>{})) {
     const std::optional<Held> held = read_held(file);
-    if (!held || held->last.born >= bound.born || held->last.previous >= bound.id) continue;
+    if (!held || !is_before(*held) || !is_before(raised(file, *held))) continue;
     remove_with_marks(file);
     note_pruned(file, *held);
   }
@@ -276,7 +310,9 @@ Result<std::vector<KeptLoss>> read_kept(const Path& data, const KeptVisitor& vis
   for (const std::vector<Path>& writer : by_writer(*files)) {
     for (SegmentId next = 0; const Path& file : writer) {
       const std::optional<Held> held = read_held(file);
-      if (held && !touches(*held, scope)) continue;
+      if (held && !touches(*held, scope) &&
+          (is_final(*held, writer, file) || !touches(raised(file, *held), scope)))
+        continue;
       const Result<Chunk> chunk = read_chunk(file, held ? held->last.id : -1);
       if (auto loss = loss_in(file, held, chunk)) losses.push_back(std::move(*loss));
       if (!chunk || chunk->segments.empty()) continue;

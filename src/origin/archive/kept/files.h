@@ -17,8 +17,8 @@
 // Beside each file, one with the extension .held says which cuts have been synced to it. That is written
 // after them and removed before them, so whatever it names and the file lacks has been lost. In case it is
 // lost too, as with the whole folder, the archive's own folder has a twin of it with the extension .owed.
-// The twin is ahead while a partner has more of the file. An empty .sealed file says that its writer wrote no
-// more.
+// The twin is ahead while a partner has more of the file. Neither is synced, so after a power cut a file may
+// hold more than they say. An empty .sealed file says that its writer wrote no more.
 namespace mixcast {
 
 inline Path kept_in(const Path& data) { return data / "input"; }
@@ -90,6 +90,8 @@ Path held_beside(Path file);
 [[nodiscard]] std::optional<Held> read_held(const Path& file);
 // What has been synced to it, by its mark or else its records.
 [[nodiscard]] std::optional<Held> cuts_in(const Path& file);
+// At a start, before anything reads or writes kept input: makes the marks say all that their files hold.
+void raise_marks(const Path& data, Disk& disk);
 // The files that are there, and those that should be.
 Result<std::set<Path>> list_owed(const Path& data);
 

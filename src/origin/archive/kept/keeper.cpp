@@ -3,6 +3,9 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include "origin/archive/freed_room.h"
+#include "origin/archive/kept/allowance.h"
+
 namespace mixcast {
 namespace {
 
@@ -35,8 +38,6 @@ Keeper::Keeper(Config config, Disk& disk)
       file_bytes_(file_bytes_for(config_, disk)),
       before_first_(highest_kept(config_.data)),
       next_cut_(before_first_ + 1) {
-  for (const Path& file : list_kept(config_.data).or_else(warn).value_or(std::vector<Path>{}))
-    found_.push_back({file, size_of(file)});
   if (!config_.alone) succeed_last_writer();
 }
 
@@ -44,17 +45,19 @@ Keeper::Keeper(Config config, Disk& disk)
 void Keeper::succeed_last_writer() {
   const Path path = config_.data / "writer";
   const Salt last{Reader{read_file(path, sizeof(Salt)).value_or(Bytes{})}.u64()};
-  const auto is_its = [&](const File& each) {
-    return parse_chunk_name(each.path).value_or(ChunkName{salt_}).salt == last;
+  const auto is_its = [&](const Path& each) {
+    return parse_chunk_name(each).value_or(ChunkName{salt_}).salt == last;
   };
-  if (const auto file = std::find_if(found_.rbegin(), found_.rend(), is_its); file != found_.rend()) {
-    seal_kept(file->path);
-    if (const auto held = cuts_in(file->path))
-      commits_.push_back({.file = file->path, .held = *held, .closes_file = true});
+  const auto found = list_kept(config_.data).or_else(warn).value_or(std::vector<Path>{});
+  if (const auto file = std::find_if(found.rbegin(), found.rend(), is_its); file != found.rend()) {
+    seal_kept(*file);
+    if (const auto held = cuts_in(*file))
+      commits_.push_back({.file = *file, .held = *held, .closes_file = true});
   }
   Bytes salt(sizeof(Salt));
   Writer{salt}.u64(static_cast<std::uint64_t>(salt_));
-  std::ignore = Disk{}.write(Fd{::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644)}, 0, salt);
+  const Fd writer{::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644)};
+  std::ignore = Disk{}.write(writer, 0, salt) && Disk{}.sync(writer);
 }
 
 void Keeper::seal() {
@@ -150,6 +153,8 @@ Result<> Keeper::append(std::span<const Segment> cuts) {
   const auto failure = [&] { return fail_errno("cannot keep unpublished input in {}", folder.string()); };
   std::size_t bytes = 0;
   for (const Segment& cut : cuts) bytes += cut.size;
+  if (config_.retention.keep_bytes && file_for(cuts.front().id) == nullptr)
+    keep_to_allowance(*config_.retention.keep_bytes);
   if (!make_room(bytes)) return failure();
 
   const Segment& first = cuts.front();
@@ -165,6 +170,7 @@ Result<> Keeper::append(std::span<const Segment> cuts) {
     is_new ? void(::unlink(file.path.c_str())) : void(open->is_open = false);
     return failed;
   }
+  FreedRoom::of(config_.data).note_stored(bytes);
   file.held.last = Held::Edge::of(cuts.back());
   note_held(file.path, file.held);
   file.media_bytes += bytes;
@@ -179,30 +185,35 @@ Result<> Keeper::append(std::span<const Segment> cuts) {
   return {};
 }
 
+// Between files. Input from the time of a chunk goes only with that chunk, since an export may need it.
+void Keeper::keep_to_allowance(std::uint64_t keep_bytes) {
+  const OnlyKept kept{config_.data};
+  if (kept.bytes_after(EventTime::min()) > 0)
+    prune_archive(config_.data, keep_bytes, Zeros::kLeaveOut).or_else(warn);
+  for (const Path& file : kept.beyond(keep_bytes)) give_up(file);
+  forget_removed();
+}
+
 // Where the organizer has allowed it, the oldest kept input goes like the oldest segments.
 bool Keeper::make_room(std::size_t bytes) {
   const Retention& retention = config_.retention;
   const std::uint64_t needed = bytes + (config_.alone || retention.oldest_gives_way ? 0 : kLeastRoom);
   const auto has_room = [&] { return disk_.free_bytes(config_.data).value_or(needed) >= needed; };
-  const bool gives_way =
-      retention.oldest_gives_way && !has_room() && !retention.give_way(config_.data, bytes);
-  std::uint64_t kept = 0;
-  for (std::deque<File>* files : {&found_, &files_}) {
-    if (!gives_way && !retention.keep_bytes) break;
-    std::erase_if(*files, [](const File& file) { return size_of(file.path) == 0; });
-    for (const File& file : *files) kept += file.bytes;
-  }
-  std::deque<File>& oldest = found_.empty() ? files_ : found_;
-  if (kept > 0 && (gives_way || kept - oldest.front().bytes > *retention.keep_bytes)) {
-    // A partner may have each file, so there each keeps a mark of its own.
-    const bool shares_mark = config_.alone && found_.empty();
-    if (shares_mark && given_up_.empty()) given_up_ = oldest.front().path;
-    give_up_kept(oldest.front().path, shares_mark ? given_up_ : oldest.front().path);
-    oldest.pop_front();
-  }
+  if (!has_room() && retention.give_way_to_input(config_.data, bytes, disk_)) forget_removed();
   const bool enough = has_room();
   errno = ENOSPC;
   return enough;
+}
+
+void Keeper::give_up(const Path& file) {
+  // A partner may have each file, so there each keeps a mark of its own.
+  const bool shares_mark = config_.alone && std::ranges::count(files_, file, &File::path) > 0;
+  if (shares_mark && given_up_.empty()) given_up_ = file;
+  give_up_kept(file, shares_mark ? given_up_ : file);
+}
+
+void Keeper::forget_removed() {
+  std::erase_if(files_, [](const File& file) { return !is_there(file.path); });
 }
 
 }  // namespace mixcast

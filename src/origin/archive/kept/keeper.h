@@ -68,7 +68,10 @@ class Keeper {
   [[nodiscard]] File* file_for(SegmentId cut);
   [[nodiscard]] std::vector<Segment> next_commit(EventTime due);
   Result<> append(std::span<const Segment> cuts);
+  void keep_to_allowance(std::uint64_t keep_bytes);
   [[nodiscard]] bool make_room(std::size_t bytes);
+  void give_up(const Path& file);
+  void forget_removed();
 
   Config config_;
   Disk& disk_;
@@ -76,7 +79,6 @@ class Keeper {
   std::size_t file_bytes_;
   Duration offset_{};
   std::map<TakeId, Numbers> stored_;  // Offsets.
-  std::deque<File> found_;            // Those of earlier processes and of partners.
   std::deque<File> files_;
   std::vector<KeptCommit> commits_;
   Path given_up_;                  // The first of ours that has made room.

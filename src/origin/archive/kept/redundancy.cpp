@@ -28,6 +28,15 @@ std::optional<Duration> skew_of_repeat(std::span<const Segment> cuts, std::span<
       alone.clips.back().born < to - kDatingDoubt || alone.gaps.size() > 1 || !alone.guesses.empty() ||
       !alone.input_gaps.empty())
     return std::nullopt;
+  // A seam is cut with the sound and the other rungs of both takes, as far as the keyframes around it.
+  if (std::ranges::any_of(alone.clips, [](const Clip& clip) { return clip.seam != nullptr; }))
+    return std::nullopt;
+  const auto has_keyframe = [&](EventTime first, EventTime last) {
+    return std::ranges::any_of(segments, [&](const Segment& each) {
+      return each.keyframe && first <= each.born && each.born <= last;
+    });
+  };
+  if (!has_keyframe(from, cuts.front().born) || !has_keyframe(cuts.back().born, to)) return std::nullopt;
   editor.add_kept(cuts, false);
   const EditList both = editor.finish();
   return both.fills.empty() ? std::optional{both.skew} : std::nullopt;

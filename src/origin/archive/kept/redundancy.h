@@ -8,8 +8,8 @@ namespace mixcast {
 // A standby keeps all of its input, and most of that only repeats what its partner has published.
 
 // Removes such files where room is short: with --keep-mb, or on a disk that is nearly full. A file goes only
-// if an export would take nothing from it, and the segments are unbroken for so long before and after it that
-// the other files can still prove any seam.
+// if an export would take nothing from it, and the segments have no gap or seam for so long before and after
+// it that the other files can still prove and cut any seam.
 class Thinner {
  public:
   static constexpr std::uint64_t kShortOfRoom = 1 << 30;

@@ -77,6 +77,11 @@ void Library::carry_out(const Read& read) {
       const Notes notes = read_notes(data_).value_or(Notes{});
       outcome.pruned = notes.pruned;
       outcome.breaks = notes.breaks;
+      Numbers lost = Numbers{from_to(read.first, read.last)} - notes.pruned;
+      for (const Segment& segment : outcome.segments) lost.subtract(segment.id);
+      if (!lost.empty() && !stop.stop_requested() && (!outcome.failed || read.link == kNoLink))
+        warn(fmt::format("{} segments from {} on {} in {}", cardinality(lost), first(lost),
+                         outcome.failed ? "cannot be read" : "are damaged or gone", data_.string()));
     }
     mailbox_.put(std::move(outcome));
   });

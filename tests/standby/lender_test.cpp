@@ -1,0 +1,37 @@
+#include "origin/failover/lender.h"
+
+#include <gtest/gtest.h>
+
+namespace mixcast::standby {
+namespace {
+
+// A stream of 40 Mbit/s, and a partner that has missed 4 s of it.
+TEST(Lender, ABacklogShrinksAtTheCopyRateWhateverTheStreamTakes) {
+  constexpr std::size_t kBytes = 50'000;
+  const auto segment = [&](SegmentId id) {
+    return Segment{.id = id, .size = kBytes, .media = Bytes(kBytes)};
+  };
+  Shelf shelf{{}, {}};
+  SegmentId published = 0;
+  while (published < 400) shelf.add_published(segment(++published));
+
+  Lender lender{LinkId{2}};
+  Instant now{1h};
+  SegmentId copied = 0;
+  const auto backlog_after = [&](Duration span) {
+    for (const Instant until = now + span; now < until; now += 10ms) {
+      shelf.add_published(segment(++published));
+      while (const auto output = lender.poll(now, shelf, Rate::kbps(20'000))) {
+        const auto* message = std::get_if<LinkMessage>(&*output);
+        if (message != nullptr && is_copy(message->bytes)) ++copied;
+      }
+      lender.handle_holdings(now, Numbers{from_to(0, copied)});
+    }
+    return static_cast<double>(published - copied);
+  };
+  EXPECT_NEAR(backlog_after(4s), 200, 10);
+  EXPECT_EQ(backlog_after(4s), 0);
+}
+
+}  // namespace
+}  // namespace mixcast::standby
