@@ -52,7 +52,7 @@ class OriginHost {
 
   Result<> run() {
     if (options_.on_started) options_.on_started();
-    while (stays_for_partners(host_now()) || !origin().finished()) {
+    while (stays_for_partners(host_now()) || !(origin().finished() || (is_dismissed_ && !loop_.stopping()))) {
       publisher_.has_ended() || loop_.stopping() ? linger() : broadcast();
       // Whoever hears of it may stop us.
       if (!stays_for_partners(host_now())) tell_of_end();
@@ -67,11 +67,13 @@ class OriginHost {
       }
       events_.flush();
     }
+    if (outcome_ && may_rest() && !loop_.stopping()) rest();
     return finish();
   }
 
  private:
   [[nodiscard]] Origin& origin() { return publisher_.origin(); }
+  [[nodiscard]] bool may_rest() const { return options_.on_rest != nullptr; }
 
   void broadcast() {
     std::array others{ingest_.interest(), recorder_.archive().interest(), events_.interest(),
@@ -83,19 +85,48 @@ class OriginHost {
     if (auto advanced = ingest_.advance(host_now(), others[0].revents != 0); !advanced) outcome_ = advanced;
     const Instant now = host_now();
     if (const auto clock = origin().announcer().read_clock(now)) keeper_.set_clock(now, *clock);
+    follow_ledger(now);
     input_.advance(now, origin().next_number_at() == kNever);
     driver_ ? tend_partnership(now) : advance(now);
     while (auto segment = publisher_.poll_numbered(now)) recorder_.store(std::move(*segment));
     const bool all_published = ingest_.ended() && publisher_.is_drained(now);
-    if (!loop_.stopping() && (all_published || (!outcome_ && !origin().ready()))) end();
+    if (!loop_.stopping() && !is_dismissed_ && (all_published || (!outcome_ && !origin().ready()))) end();
   }
 
   // After the end or a stop, viewers and partners may still need something.
   void linger() {
-    std::array others{events_.interest()};
+    std::array others{events_.interest(), driver_ && !loop_.stopping() ? driver_->interest() : pollfd{-1}};
     loop_.turn(ticker_.next(), others);
     ingest_.note_awake(host_now());
-    if (driver_ && !loop_.stopping()) advance(host_now());
+    if (loop_.stopping()) return;
+    follow_ledger(host_now());
+    if (driver_) advance(host_now());
+  }
+
+  void rest() {
+    tell_of_end();
+    take_stock();
+    keeper_.settle_all();
+    if (driver_) partnership_->member().rest();
+    rests_ = true;
+    options_.on_rest();
+    while (!loop_.stopping() || !origin().finished()) {
+      linger();
+      port_.take_visits();
+      if (ticker_.take(host_now())) take_stock();
+      if (options_.rest_is_over()) loop_.stop();
+    }
+  }
+
+  void follow_ledger(Instant now) {
+    if (!options_.serving) return;
+    const bool is_ending =
+        ingest_.ended() || end_wished_ != kNever || (driver_ && partnership_->member().wants_end());
+    const standby::Serving serving = options_.serving(now, keeper_.date(now), is_ending);
+    recorder_.archive().set_occasion({serving.head.event, serving.closed_ordinal});
+    if (!driver_) return;
+    if (partnership_->member().state().role == standby::Role::kStandby) missed_end_ = serving.missed_end;
+    partnership_->member().serve(serving);
   }
 
   Result<> finish() {
@@ -109,8 +140,6 @@ class OriginHost {
     while (const auto warning = ingest_.poll_warning()) warn(*warning);
     const Result<> kept = keeper_.finish();
     events_.drain();
-    if (port_.tracker() != nullptr && options_.keep_own_tracker)
-      options_.keep_own_tracker(std::move(*port_.tracker()));
     return outcome_ ? kept : outcome_;
   }
 
@@ -160,9 +189,8 @@ class OriginHost {
                              ? options_.take_request(partnership_->member().state().highest_term)
                              : standby::Request::kNone;
     if (request != standby::Request::kNone) partnership_->ask(now, request);
-    const bool ordered = wants_end();
-    if (ordered) partnership_->member().wish_end();
-    if (partnership_->ends_elsewhere(now) || end_wished_ != kNever) wind_down(now, ordered);
+    if (wants_end()) partnership_->member().wish_end();
+    if (partnership_->ends_elsewhere(now) || end_wished_ != kNever) wind_down(now);
     if (port_.tracker() != nullptr) partnership_->note_viewer_reached(port_.tracker()->viewer_reached());
     if (ingest_.ended()) partnership_->end_input();
     advance(now);
@@ -171,7 +199,7 @@ class OriginHost {
       if (options_.on_news) options_.on_news(*news);
     }
     if (partnership_->dismissal() && driver_->spares().may_leave(now)) dismiss();
-    if (partnership_->gives_up(now)) give_up();
+    if (!may_rest() && partnership_->gives_up(now)) give_up();
   }
 
   // A partner that comes after the others have left is there for the next event, which must not wait for us.
@@ -183,12 +211,15 @@ class OriginHost {
 
   [[nodiscard]] bool wants_end() const { return options_.end_requested && options_.end_requested(); }
   bool has_read_for_end(Instant now) { return driver_ ? ingest_.ended() : !ingest_.owes_backlog(now); }
-  [[nodiscard]] EventTime end_time() const { return keeper_.date(std::min(end_wished_, host_now())); }
+  [[nodiscard]] EventTime end_time() const {
+    return missed_end_.value_or(keeper_.date(std::min(end_wished_, host_now())));
+  }
 
   // A stop that comes just after the organizer's End leaves that a moment to be stored and announced.
   bool finishes_end() {
-    if (!wants_end()) return false;
     const Instant now = host_now();
+    follow_ledger(now);
+    if (!wants_end()) return false;
     if (stop_at_ == kNever) {
       stop_at_ = now + kLongestEnding;
       if (!driver_) ingest_.catch_up_and_close();
@@ -196,14 +227,11 @@ class OriginHost {
     return now < stop_at_;
   }
 
-  void wind_down(Instant now, bool ordered) {
+  void wind_down(Instant now) {
     const bool was_open = !ingest_.ended();
     if (was_open || end_wished_ == kNever) end_wished_ = now;
     if (was_open)
       stop_at_ == kNever || ingest_.is_waking(now) ? ingest_.close_once_read(now) : ingest_.close(now);
-    // What came from a backlog is not on its way to a partner, however it is dated.
-    if (ingest_.ended() && (was_open || ordered))
-      keeper_.close(std::max(now, ingest_.caught_up_at() + Keeper::kPatience));
   }
 
   void end() {
@@ -215,18 +243,28 @@ class OriginHost {
       loop_.transmit();
     } else if (!outcome_ || host_now() > started_ + kMaxWaitToEnd) {
       if (outcome_ && !driver_) note_end(recorder_.store_end(end_time()));
-      loop_.stop();
+      leave();
     }
   }
 
   void dismiss() {
     if (!driver_ || !partnership_->dismissal()) return;
-    if (partnership_->has_own_show()) recorder_.write_end_time(end_time());
-    if (const SegmentId last = *partnership_->dismissal(); last != 0) note_end(recorder_.write_end(last));
-    if (outcome_ && partnership_->member().may_lack_segments())
+    if (partnership_->has_own_show() || missed_end_) recorder_.write_end_time(end_time());
+    const SegmentId last = *partnership_->dismissal();
+    const bool lacks_some = partnership_->member().may_lack_segments();
+    has_all_ = last != 0 && !lacks_some;
+    if (last != 0 || may_rest()) note_end(recorder_.write_end(last));
+    if (outcome_ && lacks_some && !may_rest())
       outcome_ =
           fail("the event is over, and this server lacks part of its recording; export it from the partner");
-    loop_.stop();
+    leave();
+  }
+
+  // A standby's origin goes on while it rests, since that reads the event clock.
+  void leave() {
+    is_dismissed_ = true;
+    if (!outcome_ || !may_rest()) return loop_.stop();
+    if (!driver_) origin().handle_stop(host_now());
   }
 
   void give_up() {
@@ -243,7 +281,11 @@ class OriginHost {
   }
 
   void tell_of_end() {
-    if (std::exchange(owes_word_of_end_, false)) options_.on_ended();
+    if (!std::exchange(owes_word_of_end_, false)) return;
+    Closing closing{.has_all = has_all_};
+    if (driver_) closing.newest = partnership_->member().newest_event();
+    if (driver_ && partnership_->member().end_is_ordered()) closing.ordered = end_time();
+    options_.on_ended(closing);
   }
 
   void pass_on(const std::string& warning) {
@@ -265,8 +307,9 @@ class OriginHost {
     const OriginStats stats = publisher_.stats();
     publisher_.set_wall_clock(now, time);
     if (driver_) exchange_standby_status(now);
-    events_.add(stats);
     port_.review(now, time, stats);
+    if (rests_) return options_.while_resting(now);
+    events_.add(stats);
     if (options_.on_input_wait)
       options_.on_input_wait({recorder_.archive().commit_time(now), !origin().ready() && input_.has_queued(),
                               ingest_.flaw(now), publisher_.ladder_refusal()});
@@ -291,6 +334,10 @@ class OriginHost {
   const Instant started_ = host_now();
   Instant end_wished_ = kNever;  // With partners. Input that was read by then belongs to the event.
   Instant stop_at_ = kNever;
+  std::optional<EventTime> missed_end_;  // As in Serving, if we stood by then.
+  bool is_dismissed_ = false;
+  bool has_all_ = true;
+  bool rests_ = false;
   bool owes_word_of_end_ = false;
   bool partners_have_left_ = false;
   Result<> outcome_;

@@ -19,6 +19,13 @@ struct InputWait {
   std::optional<std::string> ladder_refusal;  // Why some of its programs are no rungs.
 };
 
+// How a server's part in an event has ended.
+struct Closing {
+  std::optional<EventTime> ordered;  // By the organizer.
+  EventId newest;                    // The last event of which any server is known to have video.
+  bool has_all = true;               // No partner is known to have more of it.
+};
+
 struct OriginOptions {
   Address listen;
   Path data;
@@ -40,7 +47,7 @@ struct OriginOptions {
   std::function<void(const std::string&)> on_warning;      // It is logged in any case.
   std::function<void(const std::string&)> on_news;         // So is this.
   std::function<void()> on_input_ended;                    // From then on, just before on_stats.
-  std::function<void()> on_ended;                          // The event's end is stored.
+  std::function<void(const Closing&)> on_ended;            // The event's end is stored.
   std::function<bool()> end_requested;                     // By the organizer, for the partners.
   std::function<standby::Request(Term)> take_request;      // Likewise, if it is for the current term.
   std::function<bool()> input_is_paused;                   // The program that writes it.
@@ -49,8 +56,13 @@ struct OriginOptions {
   std::function<void(const standby::Status&)> on_standby;  // Just before on_stats.
   std::function<void(Tracker&)> on_own_tracker;            // Just before on_stats.
   std::function<void(const InputWait&)> on_input_wait;     // Just before on_stats.
-  std::function<void(Tracker)> keep_own_tracker;           // At the very end.
   std::function<void(const OriginStats&)> on_stats;        // Once a second.
+  // On each turn, with the event clock, and with whether the event is being ended here.
+  std::function<standby::Serving(Instant, EventTime, bool)> serving;
+  // With these three it *rests* after the event: its tracker and its replication go on.
+  std::function<void()> on_rest;
+  std::function<void(Instant)> while_resting;  // Once a second, in place of on_stats.
+  std::function<bool()> rest_is_over;
 };
 
 // Runs an origin on this thread until the event ends, the input or the disk fails, or a stop is requested.

@@ -1,6 +1,6 @@
 // What two real servers say of themselves when etcd or the standby fails.
 import assert from "node:assert/strict";
-import { readdirSync, rmSync, writeFileSync } from "node:fs";
+import { readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { join, resolve } from "node:path";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
@@ -176,8 +176,13 @@ test("a server that only tells latecomers does not take its own last event for t
     await pair.servers[0].stop();
     await pair.start(0);
     await until("it has heard of the next event", () => readdirSync(join(show.folder, "data1")).some((name) => name.endsWith(".reached")));
-    assert.equal(await exports("last"), 1);
+    const beginning = () => readFileSync(join(show.folder, "out.ts")).subarray(0, 10_000);
+    const last = (await exports("last")) === 0 ? beginning() : null; // It may have copied the next event by now.
     assert.equal(await exports("1"), 0);
+    const first = beginning();
+    assert.notDeepEqual(last, first);
+    await until("it exports the next event as the last", async () => (await exports("last")) === 0);
+    assert.notDeepEqual(beginning(), first);
 
     const site = () => getJson(`http://${pair.hosts[1]}:7700/${show.link.slice(-64)}/event.json`);
     await until("its page is told that an event is on", async () => (await site()).ended === false);

@@ -1,41 +1,26 @@
-// The record in etcd is not signed. Both are known issues.
+// What a server believes of the values in etcd. tests/product/event_ledger_test.mjs tries a real one.
 
 #include "tests/standby/show.h"
-#include "tests/support/known_issue.h"
 
-namespace mixcast::lab::failover {
+namespace mixcast::standby {
 namespace {
 
-TEST(KnownIssue, WhoeverCanWriteToEtcdCannotEndTheEvent) {
-  Show show;
-  show.open();
-  standby::Record forged = show.etcd.record;
-  forged.ended = true;
-  ++forged.revision;
-  show.etcd.record = forged;
-  show.run_for(2s);
+TEST(Trust, OnlyAValueThatAPartnerHasWrittenHasItsTag) {
+  const Key key = partner_key(lab::failover::event_key(), "record");
+  const std::string text = to_text({.term = 3, .event = 2});
+  const std::string value = with_tag(key, text);
+  EXPECT_EQ(without_tag(key, value), text);
+  EXPECT_EQ(parse_record(value)->event, 2);
 
-  known_issue([&] {
-    for (const Host host : {kA, kB})
-      EXPECT_FALSE(show.machine(host).server->partnership().ends_elsewhere(show.agenda.now()));
-  });
-}
-
-TEST(KnownIssue, WhoeverCanWriteToEtcdCannotFakeAHole) {
-  Show show;
-  show.open();
-  show.kill(kB);
-  show.run_for(5s);
-  const standby::Member& member = show.machine(kA).server->partnership().member();
-  ASSERT_FALSE(member.incomplete());
-  standby::Record forged = show.etcd.record;
-  forged.published.add({forged.published.number + 1000, forged.published.born + 1min});
-  ++forged.revision;
-  show.etcd.record = forged;
-  show.run_for(3s);
-
-  known_issue([&] { EXPECT_FALSE(member.incomplete()); });
+  EXPECT_FALSE(without_tag(key, text));
+  EXPECT_FALSE(without_tag(partner_key(lab::failover::event_key(), "events"), value));
+  for (std::size_t at = 0; at < value.size(); ++at) {
+    std::string changed = value;
+    changed[at] ^= 1;
+    EXPECT_FALSE(without_tag(key, changed)) << at;
+    EXPECT_FALSE(without_tag(key, value.substr(0, at))) << at;
+  }
 }
 
 }  // namespace
-}  // namespace mixcast::lab::failover
+}  // namespace mixcast::standby

@@ -110,11 +110,7 @@ json describe_status(const Call& call, std::size_t samples) {
   const json& all = call.status.at("samples");
   status["samples"] = json::array_t(all.end() - static_cast<int>(std::min(samples, all.size())), all.end());
   const auto now = call.controls.store->now();
-  const bool stays_ended =
-      now->settings.ordered <= now->own_event && now->settings.ended.contains(now->own_event);
-  status["event"] =
-      describe_event(call.controls, stays_ended && !now->settings.has_ended() ? now->settings.event - 1
-                                                                              : now->settings.event);
+  status["event"] = describe_event(call.controls, shown_event(call.controls));
   if (status["event"]["state"] == "starting") {
     status.update({{"state", "waiting"}, {"badge", "Starting"}});
     status.erase("standby");

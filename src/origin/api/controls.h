@@ -2,6 +2,7 @@
 
 #include <atomic>
 
+#include "origin/api/event_store.h"
 #include "origin/api/ingest_remote.h"
 #include "origin/api/settings_store.h"
 #include "origin/api/webhooks.h"
@@ -9,19 +10,10 @@
 
 namespace mixcast::api {
 
-// What passes between the API and the origin's loop. Each order names the event or the term that it is for,
+// What passes between the API and the origin's loop. Each order names the term that it is for,
 // so one that is late or repeated does nothing.
 class Orders {
  public:
-  void end(EventNumber event) {
-    const std::scoped_lock lock{mutex_};
-    end_of_ = std::max(end_of_, event);
-  }
-  [[nodiscard]] bool ends(EventNumber event) const {
-    const std::scoped_lock lock{mutex_};
-    return end_of_ >= event;
-  }
-
   void ask(standby::Request request, Term term) {
     const std::scoped_lock lock{mutex_};
     request_ = request;
@@ -35,7 +27,6 @@ class Orders {
 
  private:
   mutable std::mutex mutex_;
-  EventNumber end_of_ = 0;
   standby::Request request_ = standby::Request::kNone;
   Term term_ = 0;
 };
@@ -50,11 +41,16 @@ struct Controls {
   IngestRemote ingest;
   Orders orders;
   std::atomic<Phase> phase = Phase::kStarting;
-  // It has lately listened for partners without a pause, and none was in a later event. That holds until
-  // then.
-  std::atomic<Instant> in_step_until = kLongAgo;
-  standby::Worker worker;  // For calls to `ingest`.
+  std::atomic<EventNumber> event = 0;    // That this server serves, or last served. 0 until it knows which.
+  std::atomic<Duration> clock_offset{};  // The event clock less the wall clock.
+  standby::Worker worker;                // For calls to `ingest`.
   std::unique_ptr<SettingsStore> store;
+  std::unique_ptr<EventStore> events;
 };
+
+// The newest event, counting the one that this server's start is about to open.
+[[nodiscard]] EventNumber newest_event(const Controls& controls, const Events& now);
+// The same, unless only a partner's restart has opened that, and this server rests.
+[[nodiscard]] EventNumber shown_event(const Controls& controls);
 
 }  // namespace mixcast::api

@@ -4,18 +4,21 @@
 namespace mixcast::api {
 namespace {
 
-const char* state_of(const Controls& controls, const Snapshot& now, EventNumber id) {
-  const Phase phase = controls.phase;
-  const bool has_ended = now.settings.ended.contains(id);
-  if (id < now.settings.event) return "ended";
-  if (id != now.own_event || phase == Phase::kStarting) return has_ended ? "ended" : "starting";
-  // A partner's word is not enough: the archive that a script exports next is this server's.
-  if (phase == Phase::kEnded) return has_ended ? "ended" : "ending";
-  return has_ended || controls.orders.ends(id) ? "ending" : "open";
+bool is_unfinished(const Controls& controls, const Events& now, EventNumber id) {
+  return id == controls.event && now.finished != id;
 }
 
-tl::unexpected<Refusal> no_such_event(EventNumber id, const Settings& settings) {
-  return refuse(404, "no_such_event", "there is no event {}: the newest is {}", id, settings.event);
+std::string_view state_of(const Controls& controls, const Events& now, EventNumber id) {
+  // A partner's word is not enough: the archive that a script exports next is this server's.
+  if (now.ledger.is_closed(id) && (id < now.ledger.newest() || !is_unfinished(controls, now, id)))
+    return "ended";
+  if (now.ledger.is_over(id)) return "ending";
+  const bool is_own = id == controls.event || controls.event == 0;
+  return is_own && controls.phase != Phase::kStarting ? "open" : "starting";
+}
+
+bool knows_events(const Controls& controls, const Events& now) {
+  return now.is_complete && controls.event != 0;
 }
 
 tl::unexpected<Refusal> events_unknown() {
@@ -23,92 +26,90 @@ tl::unexpected<Refusal> events_unknown() {
                 "this server has yet to hear from etcd which events there have been");
 }
 
-// Answers with the event once it is in none of those states, or else with 202.
-http::Response await_past(const Controls& controls, EventNumber id, const std::vector<std::string>& states,
-                          int status) {
-  const auto poll = [&controls, id, states, status] {
-    const json event = describe_event(controls, id);
-    return std::ranges::count(states, event["state"].get<std::string>()) == 0
-               ? std::optional{answer(event, status)}
-               : std::nullopt;
-  };
-  return await(poll, answer(describe_event(controls, id), 202));
+bool has_begun(const Controls& controls, const Events& now, EventNumber id) {
+  return state_of(controls, now, id) != "starting";
 }
 
-Reply order_end(Controls& controls, EventNumber id, const Outcome<>& synced) {
-  const auto now = controls.store->now();
-  // Without etcd an event can still be ended, by a server that knows which one it is in.
-  const bool may_be_behind = controls.phase == Phase::kOpen && !controls.orders.ends(id) &&
-                             host_now() > controls.in_step_until.load();
-  if (!synced && (!now->knows_event || may_be_behind)) return tl::unexpected{synced.error()};
-  if (id > now->settings.event) return no_such_event(id, now->settings);
-  if (id == now->settings.event) controls.orders.end(id);
-  return await_past(controls, id, {"starting", "open", "ending"}, 200);
+bool has_ended(const Controls& controls, const Events& now, EventNumber id) {
+  return now.ledger.is_closed(id) && !is_unfinished(controls, now, id) && now.held.contains(id);
+}
+
+// Answers with the event once it `is_done`, or else with 202.
+EventStore::Done answer_once(const Controls& controls, EventNumber id, decltype(&has_ended) is_done,
+                             std::function<void(Reply)> reply) {
+  const auto poll = [&controls, id, is_done] {
+    return is_done(controls, *controls.events->now(), id)
+               ? std::optional{answer(describe_event(controls, id))}
+               : std::nullopt;
+  };
+  return [&controls, id, poll, reply = std::move(reply)](const Outcome<>& outcome) {
+    reply(outcome.map([&] { return await(poll, answer(describe_event(controls, id), 202)); }));
+  };
+}
+
+Outcome<EventNumber> event_in(const Call& call) {
+  return parse_nothing(call.request.body).and_then([&] { return parse_event_id(call.name); });
 }
 
 }  // namespace
 
+EventNumber newest_event(const Controls& controls, const Events& now) {
+  const EventNumber own = controls.event;
+  return own != 0 ? std::max(own, now.ledger.newest()) : now.ledger.running_at(EventTime::max());
+}
+
+EventNumber shown_event(const Controls& controls) {
+  const auto now = controls.events->now();
+  const EventNumber newest = newest_event(controls, *now);
+  const bool stays_out = controls.phase == Phase::kEnded && newest > controls.event &&
+                         !now->ledger[newest].begun && !now->ledger.is_over(newest);
+  return stays_out ? newest - 1 : newest;
+}
+
 json describe_event(const Controls& controls, EventNumber id) {
-  const auto now = controls.store->now();
-  const auto end = now->settings.ended.find(id);
-  const bool has_video = end != now->settings.ended.end() && end->second != 0;
+  const auto now = controls.events->now();
+  const std::uint32_t ordinal = now->ledger[id].recording.value_or(EventId{}).ordinal;
   return {{"id", id},
           {"state", state_of(controls, *now, id)},
-          {"recording", has_video ? json(end->second) : json()}};
+          {"recording", ordinal != 0 ? json(ordinal) : json()}};
 }
 
 Reply list_events(const Call& call) {
-  const auto now = call.controls.store->now();
-  if (!now->knows_event) return events_unknown();
+  const auto now = call.controls.events->now();
+  if (!knows_events(call.controls, *now)) return events_unknown();
+  Ledger ledger = now->ledger;
+  ledger.add(call.controls.event, {});
   json events = json::array();
-  for (const auto& [id, ordinal] : now->settings.ended) events.push_back(describe_event(call.controls, id));
-  if (!now->settings.has_ended()) events.push_back(describe_event(call.controls, now->settings.event));
+  for (const auto& [id, facts] : ledger.events()) events.push_back(describe_event(call.controls, id));
   return answer({{"events", events}});
 }
 
 Reply get_event(const Call& call) {
   return parse_event_id(call.name).and_then([&](EventNumber id) -> Reply {
-    const auto now = call.controls.store->now();
-    if (!now->knows_event) return events_unknown();
-    if (id != now->settings.event && !now->settings.ended.contains(id))
-      return no_such_event(id, now->settings);
+    const auto now = call.controls.events->now();
+    if (!knows_events(call.controls, *now)) return events_unknown();
+    const EventNumber newest = newest_event(call.controls, *now);
+    if (id != newest && !now->ledger.events().contains(id)) return no_such_event(id, newest);
     return answer(describe_event(call.controls, id));
   });
 }
 
 Reply begin_event(const Call& call) {
-  const auto id = parse_nothing(call.request.body).and_then([&] { return parse_event_id(call.name); });
-  if (!id) return tl::unexpected{id.error()};
   const Controls& controls = call.controls;
-  const auto begin = [&controls, id = *id](Settings& settings) -> Outcome<> {
-    if (id < settings.event || settings.ended.contains(id))
-      return refuse(409, "event_ended", "event {} has ended, and the next is {}", id, settings.event + 1);
-    settings.ordered = id;
-    if (id == settings.event) return {};
-    if (!settings.has_ended()) return refuse(409, "event_not_ended", "end event {} first", settings.event);
-    if (id != settings.event + 1)
-      return refuse(409, "not_next_event", "the next event is {}", settings.event + 1);
-    if (!controls.has_next_event)
-      return refuse(
-          409, "no_next_event",
-          "this server runs only one event, by --exit-at-end or since its input is a file or stdin");
-    settings.event = id;
-    return {};
-  };
-  return change(call, begin, [&controls, id = *id](const Snapshot&) {
-    return await_past(controls, id, {"starting"}, 200);
+  return event_in(call).map([&](EventNumber id) {
+    return defer([&](const std::function<void(Reply)>& reply) {
+      controls.events->begin(id, controls.has_next_event, answer_once(controls, id, has_begun, reply));
+    });
   });
 }
 
-// It first asks etcd, where a partner may have begun the next event.
 Reply end_event(const Call& call) {
-  const auto id = parse_nothing(call.request.body).and_then([&] { return parse_event_id(call.name); });
-  if (!id) return tl::unexpected{id.error()};
-  Controls& controls = call.controls;
-  return defer([&](const std::function<void(Reply)>& reply) {
-    controls.store->change(
-        [](Settings&) { return Outcome<>{}; },
-        [&controls, id = *id, reply](const Outcome<>& synced) { reply(order_end(controls, id, synced)); });
+  const Controls& controls = call.controls;
+  return event_in(call).map([&](EventNumber id) {
+    return defer([&](const std::function<void(Reply)>& reply) {
+      controls.events->order_end(id, wall_clock() + controls.clock_offset.load(),
+                                 answer_once(controls, id, has_ended, reply));
+    });
   });
 }
 

@@ -30,6 +30,8 @@ class IngestRemote {
     return ask(fmt::format("key {} {}", key, checked_at.time_since_epoch().count()));
   }
   Answer drop(const std::string& id) { return ask("drop " + id); }
+  // It drops a publisher that was on by then.
+  Answer note_end(Instant at) { return ask(fmt::format("ended at {}", at.time_since_epoch().count())); }
 
  private:
   Answer ask(const std::string& order);

@@ -34,6 +34,11 @@ ArchiveThread::ArchiveThread(Archive archive, KeyMark mark)
       news_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
+void ArchiveThread::set_occasion(const Occasion& occasion) {
+  const std::lock_guard lock{mutex_};
+  occasion_ = occasion;
+}
+
 void ArchiveThread::store(Segment segment, Term term) {
   segment.run.term = term;
   pending_bytes_ += segment.size;
@@ -99,7 +104,10 @@ Result<> ArchiveThread::assign_run(std::span<Segment> batch) {
   if (last_ < 0 || !continues_run(first, last_, last_born_, run_.term)) {
     // Another origin's numbers may lie in between. Readers merge by chunk.
     if (last_ >= 0 && first.id > last_) archive_.end_chunk();
-    const auto event = choose_event(archive_.root(), with_event_of(mark_, first));
+    std::unique_lock lock{mutex_};
+    const Occasion occasion = occasion_;
+    lock.unlock();
+    const auto event = choose_event(archive_.root(), with_event_of(mark_, first), occasion);
     if (!event) return fail("{}", event.error());
     run_ = {first.id, first.run.term, *event};
   }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "origin/archive/archive.h"
+#include "origin/archive/event_number.h"
 #include "origin/archive/key_mark.h"
 
 namespace mixcast {
@@ -25,6 +26,8 @@ class ArchiveThread {
 
   // The segment's run and the key's mark keep `term`.
   void store(Segment segment, Term term = 0);
+  // For the runs that begin from now on.
+  void set_occasion(const Occasion& occasion);
   // This process was the only origin of that term, so a clean stop may seal it.
   void seal_at_stop(Term term) { own_term_ = term; }
   // Those that have become durable, in order. After a failure no more come.
@@ -63,6 +66,7 @@ class ArchiveThread {
   std::condition_variable_any work_;
   std::vector<Segment> waiting_;
   std::vector<Stored> stored_;
+  Occasion occasion_;
   Result<> health_;
 
   std::jthread thread_;

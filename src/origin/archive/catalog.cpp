@@ -95,6 +95,7 @@ Catalog::Catalog(StoredRuns runs, Notes notes, const std::set<RunNote>& run_note
     Entry& event = events_[run->event];
     event.last_born = std::max(event.last_born, run->last_born);
     event.highest = std::max({event.highest, run->first, run->last});
+    event.number = std::max(event.number, number_of(run->id.event));
     for (auto [each, beyond] = ends.equal_range(run); each != beyond; ++each) end_event(*run, each->second);
   }
 }
@@ -114,6 +115,19 @@ const StoredRun* Catalog::run_towards(SegmentId number) const {
   return run == nullptr || has_border(std::max(run->first, run->last), number - 1) ? nullptr : run;
 }
 
+bool Catalog::holds_end_of(const Entry& event) const {
+  return event.end && (holder_of(event.end->last) != nullptr || notes_.is_pruned(event.end->last));
+}
+
+bool Catalog::holds_all_of(const Entry& event) const {
+  const auto follows_hole = [&](const StoredRun& run) {
+    if (&events_[run.event] != &event) return false;
+    const SegmentId needed = run.is_gone() ? run.first : run.follows_end() ? 0 : run.previous;
+    return holder_of(needed) == nullptr && !notes_.is_pruned(needed);
+  };
+  return holds_end_of(event) && std::ranges::none_of(runs_, follows_hole);
+}
+
 bool Catalog::has_border(SegmentId first, SegmentId last) const {
   return std::ranges::any_of(std::array{&ends_, &notes_.breaks}, [&](const std::set<SegmentId>* borders) {
     const auto next = borders->lower_bound(first);
@@ -124,6 +138,14 @@ bool Catalog::has_border(SegmentId first, SegmentId last) const {
 bool Catalog::ended_between(EventTime from, EventTime to) const {
   const auto time = times_.lower_bound(from);
   return time != times_.end() && *time < to;
+}
+
+bool Catalog::reopened_between(EventTime from, EventTime to) const {
+  const auto ended = times_.lower_bound(from);
+  if (ended == times_.end()) return false;
+  const auto note = notes_.of_terms.lower_bound({NoteKind::kOpened, ended->time_since_epoch() / 1ms});
+  return note != notes_.of_terms.end() && note->kind == NoteKind::kOpened &&
+         note->number <= to.time_since_epoch() / 1ms;
 }
 
 bool Catalog::overruns(SegmentId number, EventTime born) const {
@@ -171,6 +193,9 @@ std::multimap<const StoredRun*, Catalog::End> Catalog::find_ends() const {
 bool Catalog::continues_event(const StoredRun& run, const Silence& silence) {
   if (events_.empty()) return false;
   Entry& event = events_.back();
+  // Two of the API's events share an ordinal only where a run has taken back the end of an input.
+  const EventNumber number = number_of(run.id.event);
+  if (number != 0 && number != event.number && run.id.event.ordinal != event.id.ordinal) return false;
   if (!event.end) {
     // A long gap inside one id is a loss. Another id alone splits nothing, since a blind server draws one.
     return (run.id.event.ordinal != 0 && run.id.event == event.id) ||

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 
+#include "origin/archive/event_number.h"
 #include "origin/archive/index.h"
 #include "origin/archive/notes.h"
 
@@ -70,6 +71,7 @@ class Catalog {
     EventTime last_born;
     SegmentId highest = 0;
     std::optional<End> end;
+    EventNumber number = 0;  // The highest that its runs name.
   };
 
   // Whether no server has read input for kLongestBreak, somewhere between those two births.
@@ -89,9 +91,16 @@ class Catalog {
   // The run that has it or may lead up to it, because no border lies between.
   [[nodiscard]] const StoredRun* run_towards(SegmentId number) const;
 
+  // Whether the event has an end, and its last segment is here or pruned.
+  [[nodiscard]] bool holds_end_of(const Entry& event) const;
+  // The same for every segment that one of its runs follows.
+  [[nodiscard]] bool holds_all_of(const Entry& event) const;
+
   // Whether an end or a break follows a segment from `first` to `last`.
   [[nodiscard]] bool has_border(SegmentId first, SegmentId last) const;
   [[nodiscard]] bool ended_between(EventTime from, EventTime to) const;
+  // Whether an End after `from` has been followed by the next event's opening, no later than `to`.
+  [[nodiscard]] bool reopened_between(EventTime from, EventTime to) const;
   // Whether that stored segment is of an origin that was out of touch when its event was ended, and went on.
   [[nodiscard]] bool overruns(SegmentId number, EventTime born) const;
 
@@ -120,6 +129,6 @@ Result<Catalog> read_catalog(const Path& folder);
 
 // For the run that begins with `first`: the event that it continues, or else a new one with the next ordinal.
 // `first.run.event` may name the newest event that etcd, a partner or the key's mark knows of.
-Result<EventId> choose_event(const Path& folder, const Segment& first);
+Result<EventId> choose_event(const Path& folder, const Segment& first, const Occasion& occasion = {});
 
 }  // namespace mixcast

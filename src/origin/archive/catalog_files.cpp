@@ -34,24 +34,47 @@ Result<StoredRuns> read_runs(const Path& folder) {
   });
 }
 
-// The catalog has `first` as a run without an event.
-EventId choose_from(const Catalog& catalog, const Segment& first) {
-  const StoredRun& run = *catalog.run_below(first.id);
-  EventId id = catalog.events()[run.event].id;
-  if (id.random == 0) id.random = Reader{fresh_seed()}.u64() | 1;
-  if (std::ranges::count(catalog.runs(), run.event, &StoredRun::event) > 1) return id;
-
+std::uint32_t highest_ordinal(const Catalog& catalog) {
   std::uint32_t highest = 0;
   for (const StoredRun& each : catalog.runs()) highest = std::max(highest, each.id.event.ordinal);
   for (const Note& note : catalog.notes().of_terms) highest = std::max(highest, note.event.ordinal);
+  return highest;
+}
+
+// The catalog has `first` as a run without an event.
+std::optional<EventId> event_continued_by(const Catalog& catalog, const Segment& first) {
+  const StoredRun& run = *catalog.run_below(first.id);
+  const Catalog::Entry& event = catalog.events()[run.event];
+  if (std::ranges::count(catalog.runs(), run.event, &StoredRun::event) > 1)
+    return with_number(event.id, event.number);
+
   // An old or empty disk has missed that event's beginning.
   const EventId heard_of = first.run.event;
   const bool is_last =
       run.event > 0 && catalog.events()[run.event - 1].id == heard_of && !catalog.events()[run.event - 1].end;
-  if ((is_last || heard_of.ordinal > highest) && !run.follows_end() &&
+  if ((is_last || heard_of.ordinal > highest_ordinal(catalog)) && !run.follows_end() &&
       first.born - first.known.born <= kLongestBreak)
     return heard_of;
-  return {std::max({id.ordinal, highest + 1, heard_of.ordinal + 1}), id.random};
+  return std::nullopt;
+}
+
+EventId choose_from(const Catalog& catalog, const Segment& first, const Occasion& occasion) {
+  const std::uint64_t fresh = Reader{fresh_seed()}.u64() | 1;
+  const EventId heard_of = first.run.event;
+  std::optional<EventId> id = event_continued_by(catalog, first);
+  if (id) {
+    if (id->random == 0) id->random = fresh;
+    const bool is_ours =
+        number_of(*id) == 0 ? id->ordinal > occasion.closed_ordinal : number_of(*id) == occasion.event;
+    if (is_ours || occasion.event == 0) return *id;
+    if (first.joint == Joint::kExact) return with_number(*id, occasion.event);
+    if (number_of(heard_of) == occasion.event && first.born - first.known.born <= kLongestBreak)
+      return heard_of;
+  }
+  const std::uint32_t counted =
+      id ? id->ordinal + 1 : catalog.events()[catalog.run_below(first.id)->event].id.ordinal;
+  const std::uint32_t used = std::max({highest_ordinal(catalog), heard_of.ordinal, occasion.closed_ordinal});
+  return with_number({std::max(counted, used + 1), fresh}, occasion.event);
 }
 
 }  // namespace
@@ -90,7 +113,7 @@ Result<Catalog> read_catalog(const Path& folder) {
   });
 }
 
-Result<EventId> choose_event(const Path& folder, const Segment& first) {
+Result<EventId> choose_event(const Path& folder, const Segment& first, const Occasion& occasion) {
   // A failover must not wait for the spares' marks to be read, and earlier runs have made their choice.
   const auto silence = [&](EventTime from, EventTime to) {
     return to != first.born || silence_in(folder)(from, to);
@@ -100,7 +123,8 @@ Result<EventId> choose_event(const Path& folder, const Segment& first) {
                         first.born,          first.previous, first.joint};
     runs.all.insert(std::ranges::upper_bound(runs.all, run.first, {}, &StoredRun::first), run);
     return read_notes(folder).map([&](Notes notes) {
-      return choose_from({std::move(runs), std::move(notes), read_run_notes(folder), silence}, first);
+      return choose_from({std::move(runs), std::move(notes), read_run_notes(folder), silence}, first,
+                         occasion);
     });
   });
 }

@@ -1,9 +1,6 @@
 #include "origin/control/broadcast.h"
 
-#include <thread>
-
 #include "edge/page_documents.h"
-#include "edge/run_tracker.h"
 #include "origin/archive/high_water.h"
 #include "origin/archive/notes.h"
 #include "origin/control/intake.h"
@@ -55,11 +52,12 @@ class Director {
     origin.end_requested = [&] { return end_is_due(); };
     origin.input_is_paused = [&] { return intake_.is_paused(); };
     origin.end_input = [&] { intake_.end(); };
-    origin.on_ended = [&] { note_end(); };
+    origin.on_ended = [&](const Closing& closing) { note_end(closing); };
+    origin.serving = std::bind_front(&Station::serving, &station_);
+    if (!options_.exit_at_end) connect_rest(origin);
     origin.on_input_ended = [&] { input_ended_ = true; };
     connect_standby(origin);
     origin.on_own_tracker = [&](Tracker& tracker) { tracker_ = &tracker; };
-    origin.keep_own_tracker = [&](Tracker tracker) { kept_tracker_.emplace(std::move(tracker)); };
     origin.on_input_wait = [&](const InputWait& wait) { stocktaker_.note(wait); };
     origin.on_stats = [&](const OriginStats& stats) {
       tend_input();
@@ -71,14 +69,7 @@ class Director {
       page_.add(body);
     };
     return run_origin(origin, config).and_then([&] {
-      if (!stop_requested()) {
-        room_.update(kEnded, {.disk_free_mb = disk_free_mb_});
-        note_end();
-      }
-      if (outcome_)
-        tell(false,
-             stop_requested() && !ended_ ? kNotEnded : fmt::format(kFarewell, options_.origin.data.string()));
-      if (outcome_ && !options_.exit_at_end) tell_latecomers();
+      if (!rests_) take_leave();
       return outcome_;
     });
   }
@@ -86,22 +77,25 @@ class Director {
  private:
   void connect_standby(OriginOptions& origin) {
     origin.take_request = [&](Term term) { return controls_.orders.take_request(term); };
-    origin.api_progress = [&] {
-      const auto now = controls_.store->now();
-      return standby::ApiProgress{now->settings.key_version,
-                                  static_cast<std::uint32_t>(now->knows_event ? now->own_event : 0)};
-    };
+    origin.api_progress = [&] { return standby::ApiProgress{controls_.store->now()->settings.key_version}; };
     origin.on_standby = [&](const standby::Status& status) {
       stocktaker_.note(status);
-      room_.update(status);
+      if (!rests_) room_.update(status);
       station_.note_standby(status);
     };
   }
 
-  [[nodiscard]] api::EventNumber event_number() const { return controls_.store->now()->own_event; }
-  [[nodiscard]] bool end_requested() const {
-    return end_due_ != kNever || controls_.orders.ends(event_number());
+  void connect_rest(OriginOptions& origin) {
+    origin.on_rest = [&] {
+      take_leave();
+      begin_rest();
+    };
+    origin.while_resting = [&](Instant now) { tell_latecomers(now); };
+    origin.rest_is_over = [&] { return station_.is_behind(); };
   }
+
+  [[nodiscard]] EventNumber event_number() const { return controls_.event; }
+  [[nodiscard]] bool end_requested() const { return end_due_ != kNever || station_.end_is_ordered(); }
 
   // What had come before End, and waits for its transcoded rungs, belongs to the event.
   bool end_is_due() {
@@ -111,37 +105,43 @@ class Director {
     return now >= end_due_ || stop_requested();
   }
 
-  void tell_latecomers() {
-    if (stop_requested() || station_.is_behind()) return;
+  void take_leave() {
+    if (!stop_requested()) {
+      room_.update(kEnded, {.disk_free_mb = disk_free_mb_});
+      note_end({.has_all = false});
+    }
+    if (outcome_)
+      tell(false,
+           stop_requested() && !ended_ ? kNotEnded : fmt::format(kFarewell, options_.origin.data.string()));
+  }
+
+  void begin_rest() {
+    rests_ = true;
+    if (station_.is_behind()) return;
     intake_.end();
     page_.update({.ended = true});
     page_.set_event({});
+    tracker_->tell_latecomers();
+    last_stored_ = read_high_water(options_.origin.data).value_or(HighWater{}).number;
+    watches_partners_ = !options_.origin.standby.partners.empty();
     inform(
         "the link now tells latecomers so, until this command is stopped or the control room begins the next "
         "event");
-    const auto report = [&](auto&&...) { report_({.ailment = kEnded.ailment}); };
-    kept_tracker_->tell_latecomers();
+  }
+
+  void tell_latecomers(Instant now) {
+    if (station_.is_behind()) return;
+    Tracker& tracker = *tracker_;
     // A partner may begin the next event, and this archive's last must not pass for that.
-    const Path& data = options_.origin.data;
-    const SegmentId stored = read_high_water(data).value_or(HighWater{}).number;
-    bool watches = !options_.origin.standby.partners.empty();
-    const auto each_second = [&](Instant now, Tracker& tracker) {
-      if (watches && tracker.published(now) > stored)
-        watches = !write_note(data, NoteKind::kReached, tracker.published(now));
-      const Edition known = tracker.edition();
-      page_.update({.ended = true, .next_is_on = run_of(known) > stored && !has_ended(known)});
-      pass_on_settings(tracker, false);
-      room_.update(Distribution{.edges = tracker.edges().reports()});
-      page_.set_edges(tracker.edges().reports());
-      page_.share_uplink(options_.config.uplink, {}, options_.uplink_assumed);
-      report();
-    };
-    run_tracker({.listen = options_.origin.listen,
-                 .each_second = each_second,
-                 .is_done = [&] { return station_.is_behind(); }},
-                *kept_tracker_)
-        .or_else(warn);
-    for (; !stop_requested() && !station_.is_behind(); std::this_thread::sleep_for(100ms)) report();
+    if (watches_partners_ && tracker.published(now) > last_stored_)
+      watches_partners_ = !write_note(options_.origin.data, NoteKind::kReached, tracker.published(now));
+    const Edition known = tracker.edition();
+    page_.update({.ended = true, .next_is_on = run_of(known) > last_stored_ && !has_ended(known)});
+    pass_on_settings(tracker, false);
+    room_.update(Distribution{.edges = tracker.edges().reports()});
+    page_.set_edges(tracker.edges().reports());
+    page_.share_uplink(options_.config.uplink, {}, options_.uplink_assumed);
+    report_({.ailment = kEnded.ailment});
   }
 
   // Of two servers with the same settings, the one that acts knows better whether the event has begun.
@@ -155,10 +155,10 @@ class Director {
         {2 * now->settings.revision + int{acts}, now->settings.drained_edges, page_documents_.write(shown)});
   }
 
-  void note_end() {
+  void note_end(const Closing& closing) {
     if (std::exchange(ended_, true)) return;
     for (api::Notification& each : notifier_.close(event_number())) controls_.webhooks.send(std::move(each));
-    station_.note_end(last_end_);
+    station_.note_end(closing);
   }
 
   void tell_scripts(const Stocktaker::Stock& stock, const Verdict& verdict) {
@@ -246,7 +246,6 @@ class Director {
   Stocktaker stocktaker_{options_, identity_};
   Judge judge_;
   Notifier notifier_;
-  const SegmentId last_end_ = read_notes(options_.origin.data).value_or(Notes{}).last_end();
   bool input_ended_ = false;
   std::int64_t relays_ = 0;
   std::int64_t disk_free_mb_ = 0;
@@ -255,7 +254,9 @@ class Director {
   bool told_of_streams_ = false;
   PageDocuments page_documents_;
   Tracker* tracker_ = nullptr;
-  std::optional<Tracker> kept_tracker_;  // Once the origin has finished.
+  bool rests_ = false;
+  SegmentId last_stored_ = 0;  // When it began to.
+  bool watches_partners_ = false;
   Result<> outcome_;
 };
 
@@ -284,14 +285,14 @@ Instant last_on_air(const Path& data) {
   return host_now() - (wall_clock() - stored.born);
 }
 
-Result<> run_event(Station& station, const Report& report) {
+Result<> run_event(Station& station, const std::vector<Address>& trackers, const Report& report) {
   const BroadcastOptions& options = station.options();
   const Identity& identity = station.identity();
   WatchPageOptions site = options.page;
   site.on_air_at = last_on_air(options.origin.data);
   std::tie(site.past.folder, site.past.key) = std::pair{options.origin.data, identity.key};
-  auto page =
-      WatchPage::open(site, options.origin.listen, identity.link, station.controls().store->now()->page);
+  auto page = WatchPage::open(site, options.origin.listen, identity.link, trackers,
+                              station.controls().store->now()->page);
   if (!page) return fail("the watch page: {}", page.error());
   if (page->link().starts_with("http:")) warn(kPlainPageWarning);
   return Intake::start(options.sources, options.plan, station.controls(), identity.stream_id)
@@ -309,10 +310,13 @@ Result<> set_up_and_run(BroadcastOptions& options, const Report& report) {
   options.config.event.trackers.push_back(identity->address);
   options.origin.own_tracker = identity->address;
   add_partners_trackers(options, *identity);
+  // Only once, so that a Begin needs no name server.
+  const auto trackers = identity->link.resolve_trackers(1min);
+  if (!trackers) return fail("the watch page: {}", trackers.error());
 
   return Station::open(options, *identity).and_then([&](const std::unique_ptr<Station>& station) {
     for (;; station->move_on()) {
-      Result<> outcome = run_event(*station, report);
+      Result<> outcome = run_event(*station, *trackers, report);
       if (!outcome || stop_requested() || options.exit_at_end) return outcome;
     }
   });

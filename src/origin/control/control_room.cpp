@@ -91,7 +91,8 @@ struct ControlRoom::Site {
     // These two are for scripts that are older than the API.
     if (name == "status.json") return api::answer(api::describe_status(call, kMaxSamples));
     if (name == "end" && request.method == "POST") {
-      controls.orders.end(controls.store->now()->settings.event);
+      controls.events->note(api::newest_event(controls, *controls.events->now()),
+                            {.ordered = wall_clock() + controls.clock_offset.load()});
       return {};
     }
     if (request.method != "GET") return http::not_found();

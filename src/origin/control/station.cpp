@@ -9,10 +9,20 @@ namespace mixcast {
 namespace {
 
 constexpr const char* kFolder = "api";
-constexpr Duration kLongestSecond = 3s;  // Of the origin's loop, unless the process was paused.
 constexpr const char* kLacksKey =
     "a partner has changed the stream key, so this server admits no encoder until it has the new one from "
     "etcd";
+
+// Earlier versions kept the events in the settings.
+std::optional<Ledger> events_in(const api::SettingsStore& store) {
+  const auto now = store.now();
+  if (!now->knows_event) return std::nullopt;
+  Ledger ledger;
+  ledger.add(now->settings.event, {.begun = now->settings.ordered == now->settings.event});
+  for (const auto& [event, ordinal] : now->settings.ended)
+    ledger.add(event, {.ordered = EventTime{}, .recording = EventId{ordinal}});
+  return ledger;
+}
 
 }  // namespace
 
@@ -25,7 +35,10 @@ Result<std::unique_ptr<Station>> Station::open(const BroadcastOptions& options, 
                                      .key = identity.key});
   });
   if (!store) return fail("{}", store.error());
-  std::unique_ptr<Station> station{new Station{options, identity, std::move(*store)}};
+  auto events = api::EventStore::open({options.origin.data, options.origin.standby.etcd, identity.key,
+                                       [&settings = **store] { return events_in(settings); }});
+  if (!events) return fail("{}", events.error());
+  std::unique_ptr<Station> station{new Station{options, identity, std::move(*store), std::move(*events)}};
   const auto kbps = [](Rate rate) { return rate.bits_per_second / 1000; };
   ControlRoom::Config config{.address = options.control,
                              .token = identity.control_token,
@@ -39,15 +52,19 @@ Result<std::unique_ptr<Station>> Station::open(const BroadcastOptions& options, 
 }
 
 Station::Station(const BroadcastOptions& options, const Identity& identity,
-                 std::unique_ptr<api::SettingsStore> store)
+                 std::unique_ptr<api::SettingsStore> store, std::unique_ptr<api::EventStore> events)
     : options_(options),
       identity_(identity),
       controls_{.has_next_event = !options.exit_at_end && options.sources.front().kind != "stdin",
                 .webhooks{options.origin.data / kFolder, identity.key, identity.link.trackers.front()},
-                .store = std::move(store)},
-      stream_key_(controls_.store->now()->stream_key) {}
+                .store = std::move(store),
+                .events = std::move(events)},
+      stream_key_(controls_.store->now()->stream_key) {
+  std::ignore = serving(host_now(), wall_clock(), false);
+}
 
 Station::~Station() {
+  controls_.events->finish();
   controls_.store->finish();
   for (const Instant began = host_now();
        controls_.webhooks.is_delivering() && host_now() - began < (stop_requested() ? 300ms : 5s);)
@@ -59,65 +76,71 @@ void Station::note_start(const std::string& page_link) {
   if (!std::exchange(has_started_, true)) {
     controls_.webhooks.follow(controls_.store->now()->settings.webhooks);
     controls_.store->start(std::bind_front(&Station::follow, this));
+    controls_.events->start(std::bind_front(&Station::tell_of_close, this));
   }
   show_addresses(page_link);
 }
 
 void Station::note_on_air() {
-  const auto now = controls_.store->now();
-  if (now->settings.ordered >= now->own_event || std::exchange(announced_, now->own_event) == now->own_event)
-    return;
-  controls_.store->note_order(now->own_event);
+  if (std::exchange(announced_, seat_.event()) != seat_.event())
+    controls_.events->note(seat_.event(), {.begun = true});
+}
+
+void Station::note_end(const Closing& closing) {
+  controls_.phase = api::Phase::kEnded;
+  if (!options_.origin.standby.partners.empty()) ended_at_ = host_now();
+  controls_.events->note_finished(seat_.event(), closing.ordered, closing.newest, closing.has_all);
 }
 
 // Partners give the message one id, so that a receiver takes it once.
-void Station::note_end(SegmentId last_end) {
-  controls_.phase = api::Phase::kEnded;
-  if (!options_.origin.standby.partners.empty()) ended_at_ = host_now();
-  controls_.store->note_end([this, last_end] {
-    const auto now = controls_.store->now();
-    const HighWater stored = read_high_water(options_.origin.data).value_or(HighWater{});
-    // A standby may only have caught up with an earlier event.
-    const auto has_it = [&](const auto& ended) {
-      return ended.first < now->own_event && ended.second == stored.event.ordinal;
-    };
-    const bool was_copied =
-        !options_.origin.standby.partners.empty() && std::ranges::any_of(now->settings.ended, has_it);
-    const std::uint32_t ordinal = stored.number > last_end && !was_copied ? stored.event.ordinal : 0;
-    // A server that was away at the end may have copied the next event since. Its partner has told of the
-    // end.
-    if (now->settings.is_settled(now->own_event) && now->settings.ended.at(now->own_event) != ordinal)
-      return now->settings.ended.at(now->own_event);
-    const std::string id =
-        fmt::format("{} {} {}", to_hex(identity_.key.channel), now->own_event, stored.event.random);
-    controls_.webhooks.send(
-        {.type = "event.ended",
-         .data = {{"event", now->own_event},
-                  {"recording", ordinal != 0 ? nlohmann::json(ordinal) : nlohmann::json()}},
-         .id = sha256_hex(bytes_of(id)).substr(0, 32)});
-    controls_.webhooks.wait_for_disk();
-    return ordinal;
-  });
+void Station::tell_of_close(EventNumber event, EventId recording) {
+  const std::string id = fmt::format("{} {} {}", to_hex(identity_.key.channel), event, recording.random);
+  controls_.webhooks.send(
+      {.type = "event.ended",
+       .data = {{"event", event},
+                {"recording", recording.ordinal != 0 ? nlohmann::json(recording.ordinal) : nlohmann::json()}},
+       .id = sha256_hex(bytes_of(id)).substr(0, 32)});
+  const std::scoped_lock lock{webhooks_mutex_};
+  controls_.webhooks.wait_for_disk();
 }
 
 void Station::note_standby(const standby::Status& status) {
   if (std::exchange(partners_, status.partners_api) != status.partners_api)
     controls_.store->note_partners(partners_);
-  const Instant now = host_now();
-  const bool was_awake = now - std::exchange(standby_noted_at_, now) < kLongestSecond;
-  const bool is_in_step = was_awake && partners_.event <= controls_.store->now()->own_event;
-  controls_.in_step_until = is_in_step ? now + kLongestSecond : kLongAgo;
-
-  const bool goes_on = controls_.phase == api::Phase::kOpen && is_past_end();
-  past_end_since_ = goes_on ? std::min(past_end_since_, now) : kNever;
-  if (status.went_on_at <= past_end_since_) return;
-  past_end_since_ = kNever;
-  controls_.store->join_newest();
+  if (std::exchange(heard_, status.heard) != status.heard) controls_.events->note_heard(heard_);
+  if (status.is_level) controls_.events->note_level(host_now(), status.in_office);
+  seat_.note(host_now(), status, controls_.events->now()->ledger);
+  take_seat();
 }
 
+standby::Serving Station::serving(Instant now, EventTime clock, bool is_ending) {
+  controls_.clock_offset = clock + (host_now() - now) - wall_clock();
+  const auto events = controls_.events->now();
+  if (events == reviewed_) return serving_;
+  if (seat_.event() == 0 && events->is_current) seat_.join(now, clock, events->ledger, events->was_cut_off);
+  const Instant input_from = serving_.input_from;
+  serving_ = seat_.review(now, clock, events->ledger, is_ending || options_.origin.standby.partners.empty());
+  if (serving_.input_from != input_from) {
+    const Instant ended = now - (clock - serving_.head.ended_at);
+    controls_.worker.post(
+        [this, ended](const std::stop_token&) { controls_.ingest.note_end(ended).or_else(warn); });
+  }
+  take_seat();
+  reviewed_ = events;
+  return serving_;
+}
+
+void Station::take_seat() {
+  if (controls_.event == seat_.event()) return;
+  controls_.events->note_opened(seat_.event());
+  controls_.event = seat_.event();
+  reviewed_ = nullptr;
+}
+
+bool Station::end_is_ordered() const { return seat_.event() != 0 && serving_.head.ended >= seat_.event(); }
+
 bool Station::is_past_end() const {
-  const auto now = controls_.store->now();
-  return now->own_event < now->settings.event || now->settings.has_ended();
+  return seat_.event() == 0 || controls_.events->now()->ledger.is_over(seat_.event());
 }
 
 // After the end the primary serves viewers their last seconds, while a standby has left already. If that
@@ -125,19 +148,24 @@ bool Station::is_past_end() const {
 // event has ended.
 bool Station::is_behind() const {
   const Duration playing_out = options_.config.event.delay.value_or(kMaxDelay) + 500ms;
-  const auto now = controls_.store->now();
-  return controls_.has_next_event && host_now() - ended_at_ >= playing_out &&
-         now->settings.ordered > now->own_event && !now->settings.has_ended();
+  const auto now = controls_.events->now();
+  const EventNumber newest = now->ledger.newest();
+  const Ledger::Entry facts = now->ledger[newest];
+  return controls_.has_next_event && (serving_.missed_end || host_now() - ended_at_ >= playing_out) &&
+         newest > seat_.event() && (facts.begun || facts.ordered) && !facts.recording;
 }
 
 void Station::move_on() {
   controls_.phase = api::Phase::kStarting;
-  controls_.store->enter_newest();
+  seat_.enter(host_now(), controls_.events->now()->ledger.newest());
+  take_seat();
   room_->reset();
 }
 
 void Station::follow(const api::Snapshot& now) {
+  std::unique_lock lock{webhooks_mutex_};
   controls_.webhooks.follow(now.settings.webhooks);
+  lock.unlock();
   if (std::exchange(stream_key_, now.stream_key) == now.stream_key) return;
   controls_.ingest.set_key(stream_key_, now.key_checked_at).or_else(warn);
   if (now.lacks_key) warn(kLacksKey);

@@ -3,6 +3,7 @@
 #include "origin/api/controls.h"
 #include "origin/control/control_room.h"
 #include "origin/control/identity.h"
+#include "origin/control/seat.h"
 
 namespace mixcast {
 
@@ -18,12 +19,15 @@ class Station {
   void note_start(const std::string& page_link);
   // This server publishes, so partners that are still in the last event should follow. It does not block.
   void note_on_air();
-  // That event's end is in the archive. Its segments lie above `last_end`. It does not block.
-  void note_end(SegmentId last_end);
-  // Once a second, with partners. A server that was away at an End goes on as if there had been none, and so
-  // has to take the next event's number.
+  // That event's end is in the archive. It does not block.
+  void note_end(const Closing& closing);
+  // Once a second, with partners.
   void note_standby(const standby::Status& status);
-  // Whether a partner has ended the event whose number this server has.
+  // On each turn of the origin: see OriginOptions.
+  [[nodiscard]] standby::Serving serving(Instant now, EventTime clock, bool is_ending);
+  // Whether the organizer has ended this server's event, as of the last serving().
+  [[nodiscard]] bool end_is_ordered() const;
+  // Whether that event is over in any way, here or at a partner.
   [[nodiscard]] bool is_past_end() const;
   // Whether a later event than this server's has been ordered or is on air, and its time has come.
   [[nodiscard]] bool is_behind() const;
@@ -36,8 +40,10 @@ class Station {
 
  private:
   Station(const BroadcastOptions& options, const Identity& identity,
-          std::unique_ptr<api::SettingsStore> store);
+          std::unique_ptr<api::SettingsStore> store, std::unique_ptr<api::EventStore> events);
 
+  void take_seat();
+  void tell_of_close(EventNumber event, EventId recording);
   void follow(const api::Snapshot& now);
   void show_addresses(const std::optional<std::string>& page_link = {});
 
@@ -46,12 +52,15 @@ class Station {
   api::Controls controls_;
   std::optional<ControlRoom> room_;
   Instant ended_at_ = kLongAgo;
-  Instant standby_noted_at_ = kLongAgo;
-  Instant past_end_since_ = kNever;
+  Seat seat_{host_now(), controls_.has_next_event};
+  std::shared_ptr<const api::Events> reviewed_;
+  standby::Serving serving_;
+  standby::Head heard_;
   standby::ApiProgress partners_;
-  api::EventNumber announced_ = 0;
+  EventNumber announced_ = 0;
   bool has_started_ = false;
-  std::string stream_key_;  // That mixcast-ingest has. Only for the store's thread.
+  std::string stream_key_;     // That mixcast-ingest has. Only for the store's thread.
+  std::mutex webhooks_mutex_;  // The two stores' threads take turns with them.
   std::mutex addresses_mutex_;
   std::string page_link_;
 };

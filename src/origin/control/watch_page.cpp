@@ -123,10 +123,9 @@ struct WatchPage::Site {
 };
 
 Result<WatchPage> WatchPage::open(const WatchPageOptions& options, const Address& mesh_port,
-                                  const EventLink& event, const PageDetails& details) {
-  const auto trackers = event.resolve_trackers(1min);
-  if (!trackers) return fail("{}", trackers.error());
-  auto doors = open_doors(event.channel, *trackers, mesh_port);
+                                  const EventLink& event, const std::vector<Address>& trackers,
+                                  const PageDetails& details) {
+  auto doors = open_doors(event.channel, trackers, mesh_port);
   if (!doors) return fail("{}", doors.error());
   const std::shared_ptr<Site> site{
       new Site{.page{event.channel, std::move(*doors)}, .details = details, .on_air_at = options.on_air_at}};
@@ -140,7 +139,7 @@ Result<WatchPage> WatchPage::open(const WatchPageOptions& options, const Address
                              {.is_public = true, .certificate = options.web.certificate})
       .map([&](http::Server server) {
         std::string link = url_of(options, event.trackers.front(), server.address().port) + "#" +
-                           fragment_for(event, *trackers, options);
+                           fragment_for(event, trackers, options);
         server.repeat(StreamSite::kTick, [site] { site->tick(host_now()); });
         return WatchPage{site, std::move(server), std::move(link)};
       });

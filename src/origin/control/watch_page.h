@@ -39,8 +39,10 @@ class WatchPage {
   };
 
   // `event`'s first tracker is this machine, by the name under which the audience reaches `mesh_port`.
+  // `trackers` are their addresses.
   static Result<WatchPage> open(const WatchPageOptions& options, const Address& mesh_port,
-                                const EventLink& event, const PageDetails& details);
+                                const EventLink& event, const std::vector<Address>& trackers,
+                                const PageDetails& details);
 
   // Who has asked for event.json since the last call.
   [[nodiscard]] std::vector<Address> take_visits();

@@ -41,7 +41,8 @@ class Lister {
         add(fill.clip, end);
       return;
     }
-    const bool runs_on = fill.goes_on && !events_.empty() && events_.back().ended();
+    const bool runs_on = fill.goes_on && !events_.empty() && events_.back().ended() &&
+                         !catalog_.reopened_between(events_.back().began(), fill.clip.born);
     if (is_tail(fill.clip.born, next) || (!runs_on && begin(fill.clip))) add(fill.clip, end);
   }
 

@@ -8,7 +8,7 @@ constexpr Duration kLongestHiccup = 10s;
 // After an outage that may have been our own, heartbeats get time to come back too.
 constexpr Duration kSettle = 4 * kHeartbeatPeriod;
 
-bool is_in_office(const State& state) { return state.acts() || state.role == Role::kEnded; }
+bool is_in_office(const State& state) { return state.acts() || (state.role == Role::kEnded && !state.rests); }
 
 }  // namespace
 
@@ -29,7 +29,7 @@ void Election::advance(Instant now, const Registrar& registrar, std::span<const 
   state_.successor = {};
   state_.accepts = 0;
   stands_ = gives_way_ = false;
-  if (state_.role == Role::kStandby) stand_by(view);
+  if (state_.role == Role::kStandby && !state_.rests) stand_by(view);
   if (state_.role == Role::kElected) await_predecessor(view);
   state_.is_ending = state_.role == Role::kActing && fitness.has_finished;
   if (state_.role == Role::kActing) act(view);
@@ -91,7 +91,9 @@ void Election::observe(const View& view) {
 
   state_.stored = fitness.stored;
   state_.gate = fitness.gate;
-  state_.input_span = fitness.cover.to - fitness.cover.from;
+  state_.head = fitness.serving.head;
+  state_.rests = fitness.rests;
+  state_.input_span = fitness.rests ? Duration{} : fitness.cover.to - fitness.cover.from;
   state_.input_silence = now - fitness.last_input;
   state_.has_input = !fitness.input_ended && state_.input_silence <= kEncoderSilence;
   state_.expects_input =
@@ -171,7 +173,7 @@ void Election::stand_by(const View& view) {
                                     : each.id == record.holder && each.state.term < record.term;
   });
   detector_.watch(view, holder);
-  if (end_.was_missed() || end_.is_in_doubt()) return;
+  if (end_.bars_election(view.fitness)) return;
 
   if (!view.fitness.has_clock || view.fitness.is_spent ||
       view.registrar.up_since(view.now) > view.now - kSettle)
@@ -195,11 +197,14 @@ void Election::stand(const View& view, const Partner* holder) {
   candidacy_.ended_at = candidacy_.accounted ? record.published.number : record.ended_at;
   filling_vacancy_ = holder == nullptr;
   ordered_ = asked(view.now, Request::kForce);
-  const bool begins_event =
-      !view.fitness.wants_end &&
-      (record.ended || (!view.fitness.inside_event && record.published.number <= state_.stored.number));
+  const Head& head = state_.head;
+  const bool follows_event = record.event != 0 && record.event < head.event;
+  const bool begins_event = !view.fitness.wants_end &&
+                            (record.ended || follows_event ||
+                             (!view.fitness.inside_event && record.published.number <= state_.stored.number));
   first_term_ = begins_event ? next_term() : record.first_term;
-  candidacy_.follows_order = candidacy_.owed_end || (begins_event && record.ended && !record.by_input);
+  candidacy_.follows_order = candidacy_.owed_end || (follows_event && record.event <= head.ended) ||
+                             (begins_event && record.ended && !record.by_input);
   // etcd may carry out a write long after it has timed out, and the organizer must know what happens now.
   appointed_ = ordered_;
   if (ordered_) {
@@ -320,7 +325,10 @@ void Election::secure_end(const View& view) {
   if (state_.role == Role::kEnded && record.term == state_.term && record.ending != Ending::kStored)
     propose(view, state_.term, record.alone_from, record.without);
   if (state_.role != Role::kActing) return;
-  const auto knows = [](const Partner& each) { return each.state.wants_end; };
+  const auto knows = [&](const Partner& each) {
+    const EventNumber event = state_.head.event;
+    return (each.state.wants_end && each.serves(event)) || (event != 0 && each.state.head.ended >= event);
+  };
   const bool no_etcd = view.registrar.up_since(view.now) == kNever;
   end_is_safe_ =
       end_is_safe_ || end_.is_in_etcd() || std::ranges::all_of(view.partners, knows) ||
@@ -344,7 +352,8 @@ void Election::propose(const View& view, Term term, SegmentId alone_from, Server
                state_.gate != 0,
                state_.role == Role::kEnded ? Ending::kStored : Ending::kSeen,
                candidacy_.ended_at,
-               end_.ordered_at()};
+               end_.ordered_at(),
+               state_.head.event};
   proposal_->published.add(state_.stored);
   if (!ends && candidacy_.owed_end && proposal_->published.number <= candidacy_.owed_end->last)
     proposal_->end_time = candidacy_.owed_end->time;

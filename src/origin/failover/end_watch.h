@@ -13,7 +13,7 @@ struct OwedEnd {
   EventId event;
 };
 
-[[nodiscard]] std::optional<OwedEnd> find_owed_end(const Record& record, const Fitness& fitness);
+[[nodiscard]] std::optional<OwedEnd> find_owed_end(const Record& seen, const Fitness& fitness);
 
 // Learns from etcd's record whether the event that this member serves has ended.
 class EndWatch {
@@ -27,18 +27,25 @@ class EndWatch {
 
   // Whether etcd says that the event has ended since this member started.
   [[nodiscard]] bool is_in_etcd() const { return is_in_etcd_; }
-  // Whether it heard of that only from etcd, and so may hold input from after the end.
+  // Whether it heard of that late or only from etcd, and so may hold input from after the end.
   [[nodiscard]] bool was_missed() const { return was_missed_; }
   // Whether it wants the end of an event, and another has begun since.
   [[nodiscard]] bool is_outlived() const { return is_outlived_; }
   // Whether the holder's input has ended, and ours has yet to show whether it goes on.
   [[nodiscard]] bool is_in_doubt() const { return doubting_since_ != kNever; }
+  // Nobody is elected for an event that is over, but to store an End that no other server has.
+  [[nodiscard]] bool bars_election(const Fitness& fitness) const;
   // When the organizer pressed End, or zero.
   [[nodiscard]] EventTime ordered_at() const { return ordered_at_; }
 
  private:
+  void read_own_record(const View& view, Instant thawed);
+
   MemberId self_;
   bool saw_event_run_ = false;  // In the record. Otherwise an end there is an earlier event's.
+  EventNumber named_ = 0;       // Ours, while the record names it.
+  bool is_over_ = false;
+  bool is_closed_ = false;
   bool is_in_etcd_ = false;
   bool was_missed_ = false;
   bool is_outlived_ = false;

@@ -61,6 +61,15 @@ void Feed::examine(Instant now, Fitness& fitness) {
   };
   if (member_.find(now, is_unheard) != nullptr) partner_unheard_ = now;
 
+  const Serving& serving = member_.serving();
+  reserve_.part_from([&](EventId id) {
+    const EventNumber last_ended = std::min(serving.head.ended, serving.head.event - 1);
+    if (number_of(id) != 0) return number_of(id) <= last_ended;
+    return last_ended > 0 && id.ordinal != 0 && id.ordinal <= serving.closed_ordinal;
+  });
+  if (!spliced_ && reserve_.oldest_birth() < serving.input_from) reserve_.forget_input();
+  is_barred_ = is_barred_ || (!spliced_ && serving.head.event != 0 && member_.state().role != Role::kActing &&
+                              (member_.election().end().was_missed() || serving.missed_end));
   input_ended_ = fitness.input_ended;
   const std::optional<EventTime> clock = fitness.clock;
   const bool acting = member_.state().role == Role::kActing;
@@ -81,7 +90,7 @@ void Feed::begin_term() {
 }
 
 Splice Feed::splice(Instant now, const Takeover& takeover) {
-  if (spliced_ || !std::exchange(has_news_, false)) return Splice::kNotYet;
+  if (spliced_ || is_barred_ || !std::exchange(has_news_, false)) return Splice::kNotYet;
   const Duration offset = origin_.announcer().event_time(now).time_since_epoch() - now.time_since_epoch();
   const Instant fallback = member_.highest_published() == 0 ? kLongAgo : takeover.predecessor_heard;
   const Splice splice = reserve_.splice(offset, fallback, takeover.after.has_value());

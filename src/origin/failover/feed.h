@@ -63,6 +63,7 @@ class Feed {
   bool has_news_ = false;  // Since the reserve was last compared with the published stream.
   bool input_ended_ = false;
   bool outrun_ = false;
+  bool is_barred_ = false;  // We missed the End, so only the spool has our input, and its dates part that.
 
   // Of this term's splice.
   bool spliced_ = false;

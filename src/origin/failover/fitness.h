@@ -24,6 +24,8 @@ struct Fitness {
   bool wants_end = false;
   bool end_is_ordered = false;
   Term noted_term = kLastTerm;  // It stands for no higher one, until its disk has taken a note of that.
+  Serving serving;
+  bool rests = false;
 
   // From its origin.
   bool has_clock = false;

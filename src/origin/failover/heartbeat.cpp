@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 #include <sodium.h>
 
+#include "base/crypto/hex.h"
+
 namespace mixcast::standby {
 namespace {
 
@@ -41,14 +43,16 @@ void write_state(Writer& out, const State& state) {
   out.u16(std::clamp<Duration>(state.viewer_silence, 0s, 1min) / 1ms);
   out.u32(state.acting_term);
   out.u8(int{state.is_wanted} | int{state.expects_input} << 1 | int{state.end_is_ordered} << 2 |
-         static_cast<int>(state.match) << 3);
+         static_cast<int>(state.match) << 3 | int{state.rests} << 5);
   out.u32(state.accepts);
   out.u64(state.gate);
   out.u48(state.ended.time_since_epoch() / 1ms);
   out.u32(state.numbered_in);
   out.u48(std::min<Duration>(state.disk_age, 24h * 36'500) / 1ms);
   out.u32(state.api.key_version);
-  out.u32(state.api.event);
+  out.u32(state.head.event);
+  out.u32(state.head.ended);
+  out.u48(state.head.ended_at.time_since_epoch() / 1ms);
 }
 
 State read_state(Reader& in) {
@@ -85,7 +89,9 @@ State read_state(Reader& in) {
   state.ended = EventTime{in.u48() * 1ms};
   state.numbered_in = in.u32();
   state.disk_age = in.u48() * 1ms;
-  state.api = {in.u32(), in.u32()};
+  state.api = {in.u32()};
+  state.head = {in.u32(), in.u32(), EventTime{in.u48() * 1ms}};
+  state.rests = (more_flags & 32) != 0;
   if (state.role > Role::kEnded || state.flaw > Flaw::kOtherTickets ||
       std::max(state.highest_term, state.accepts) >= kLastTerm || state.servers == 0)
     in.reject();
@@ -98,6 +104,18 @@ Key partner_key(const EventKey& event, std::string_view purpose) {
   Seed seed;
   std::ranges::copy_n(event.secret.begin(), seed.size(), seed.begin());
   return real_crypto().derive(seed, fmt::format("partners: {}", purpose));
+}
+
+std::string with_tag(const Key& key, std::string_view text) {
+  return fmt::format("{} tag {}", text, to_hex(real_crypto().mac(key, bytes_of(text))));
+}
+
+std::optional<std::string_view> without_tag(const Key& key, std::string_view value) {
+  const std::string_view text = value.substr(0, value.rfind(" tag "));
+  const std::string expected = with_tag(key, text);
+  const bool fits =
+      expected.size() == value.size() && sodium_memcmp(expected.data(), value.data(), value.size()) == 0;
+  return fits ? std::optional{text} : std::nullopt;
 }
 
 std::size_t encode(const Key& key, const Heartbeat& heartbeat, ByteSpan buffer) {

@@ -95,6 +95,8 @@ struct State {
   Term numbered_in = 0;       // The term whose numbers its own used last. A handover passes them on.
   Duration disk_age{};        // Its disk knows nothing of what it did before.
   ApiProgress api;
+  Head head;
+  bool rests = false;  // Its event is behind it. It holds no office, and only replicates.
 
   // Whether it could take over now, and lose no frame.
   [[nodiscard]] bool ready() const { return role == Role::kStandby && flaw == Flaw::kNone; }
@@ -123,12 +125,16 @@ struct Heartbeat {
 
 // Of all that partners say to each other, copies included. In every version a heartbeat begins with its type
 // and this, and ends with its tag.
-constexpr std::uint8_t kPartnerVersion = 5;
+constexpr std::uint8_t kPartnerVersion = 6;
 constexpr std::uint8_t kHeartbeatType = 0xf0;
 constexpr bool is_heartbeat(ByteView datagram) { return !datagram.empty() && datagram[0] == kHeartbeatType; }
 
 // Whoever holds the event's key is a partner.
 [[nodiscard]] Key partner_key(const EventKey& event, std::string_view purpose);
+// For values in etcd, to which others than partners may be able to write.
+[[nodiscard]] std::string with_tag(const Key& key, std::string_view text);
+// Nothing unless with_tag() has made it.
+[[nodiscard]] std::optional<std::string_view> without_tag(const Key& key, std::string_view value);
 
 // Returns the datagram's size.
 [[nodiscard]] std::size_t encode(const Key& key, const Heartbeat& heartbeat, ByteSpan buffer);

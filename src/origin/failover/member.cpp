@@ -79,6 +79,8 @@ Fitness Member::complete(Instant now, Fitness fitness) const {
   fitness.last_end = std::max(shelf.notes().last_end(), last_end_);
   fitness.inside_event = shelf.inside_event();
   fitness.wants_end = wants_end_;
+  fitness.serving = serving_;
+  fitness.rests = rests_;
   fitness.end_is_ordered = end_is_ordered_;
   const Term next = election_.next_term();
   const bool is_noted = (seals_.is_prepared(next) && !copier_.has_unstored(NoteKind::kBlind)) ||
@@ -95,7 +97,7 @@ void Member::hear_of_end(Instant now) {
     end_is_ordered_ = !registrar_.record().by_input;
   }
   for (const Partner& each : partners_.all()) {
-    if (!each.alive(now) || !each.heard_before_end) continue;
+    if (!each.alive(now) || !each.heard_before_end || !shares_event_with(each)) continue;
     if (each.state.end_is_ordered) wish_end();
     const bool is_current =
         (each.state.is_ending ? each.state.term : each.state.highest_term) == state().highest_term;
@@ -141,6 +143,9 @@ bool Member::knows_end_at(SegmentId last) const {
 void Member::note_terms(Instant now, std::optional<EventTime> clock) {
   if (const Record& record = registrar_.record(); record.ending == Ending::kStored)
     last_end_ = std::max(last_end_, record.published.number);
+  if (clock && serving_.head.ended != 0 && !copier_.shelf().inside_event() && !wants_end_ &&
+      std::exchange(noted_event_, serving_.head.event) != serving_.head.event)
+    copier_.note_term({NoteKind::kOpened, clock->time_since_epoch() / 1ms});
   if (election_.may_stand()) seals_.prepare(election_.next_term());
   seals_.note_stood_for(election_.stood_for());
   // The next winner will note only the term that we have not acted in.
@@ -185,16 +190,20 @@ const Partner* Member::find(Instant now, bool (*wanted)(const State&)) const {
   return find_alive(now, partners_.all(), [&](const Partner& each) { return wanted(each.state); });
 }
 
+bool Member::shares_event_with(const Partner& partner) const {
+  return !serving_.awaits_number && partner.serves(serving_.head.event);
+}
+
 const Partner* Member::ender(Instant now, bool any) const {
   return find_alive(now, partners_.all(), [&](const Partner& each) {
-    return (any || each.heard_before_end) && each.state.role == Role::kEnded &&
+    return (any || each.heard_before_end) && shares_event_with(each) && each.state.role == Role::kEnded &&
            (each.state.end_is_ordered || !state().expects_input);
   });
 }
 
 bool Member::partner_has_input(Instant since) const {
   return std::ranges::any_of(partners_.all(), [&](const Partner& each) {
-    return each.answered >= since && each.state.expects_input;
+    return each.answered >= since && each.state.expects_input && each.serves(serving_.head.event);
   });
 }
 
@@ -236,6 +245,7 @@ bool Member::has_heard_since(Instant time) const {
 Status Member::status(Instant now) const {
   Status status = describe(now, election_, partners_.all(), registrar_, copier_, match_);
   status.input_on_one_disk = !input_is_copied_;
+  status.is_level = completeness_.is_level_with_all() && input_is_copied_ && !copier_.has_unstored_notes();
   return status;
 }
 

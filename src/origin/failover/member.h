@@ -43,6 +43,11 @@ class Member {
   void note_witnessed(SegmentId number, Term term);
   // The same while nobody acts, if etcd has forgotten `term`, which is the highest that they know of.
   void note_forgotten(Instant now, SegmentId number, Term term);
+  // Before each advance().
+  void serve(const Serving& serving) { serving_ = serving; }
+  [[nodiscard]] const Serving& serving() const { return serving_; }
+  // As in State. It is for good.
+  void rest() { rests_ = true; }
   // Tells the partners, and etcd, that the organizer has ended the event.
   void wish_end() { wants_end_ = end_is_ordered_ = true; }
   [[nodiscard]] bool wants_end() const { return wants_end_; }
@@ -88,6 +93,7 @@ class Member {
 
  private:
   [[nodiscard]] Fitness complete(Instant now, Fitness fitness) const;
+  [[nodiscard]] bool shares_event_with(const Partner& partner) const;
   void remember_words();
   void hear_of_end(Instant now);
   [[nodiscard]] Seals::View seals_view(Instant now, std::optional<EventTime> clock) const;
@@ -109,6 +115,9 @@ class Member {
   Instant may_vouch_ = kLongAgo;
   SegmentId last_end_;  // By the key's mark or by etcd.
   SegmentId last_owed_ = 0;
+  Serving serving_;
+  EventNumber noted_event_ = 0;
+  bool rests_ = false;
   bool wants_end_ = false;
   bool end_is_ordered_ = false;
   Match match_ = Match::kNone;

@@ -53,6 +53,7 @@ void Partners::handle_datagram(Instant now, const Datagram& datagram) {
     }
     if (partner.id != heartbeat->sender || heartbeat->serial <= partner.serial) continue;
     partner.serial = heartbeat->serial;
+    if (partner.state.head.event != heartbeat->state.head.event) partner.heard_before_end = false;
     partner.state = heartbeat->state;
     partner.heard_before_end |= !partner.state.wants_end && partner.state.role != Role::kEnded;
   }

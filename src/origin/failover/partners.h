@@ -24,6 +24,10 @@ struct Partner {
   Instant other_version_heard = kLongAgo;
 
   [[nodiscard]] bool alive(Instant now) const { return now - answered < kSilence; }
+  // Whether it serves that event, as far as both have numbers.
+  [[nodiscard]] bool serves(EventNumber event) const {
+    return event == 0 || state.head.event == 0 || state.head.event == event;
+  }
   [[nodiscard]] bool has_other_version(Instant now) const {
     return !alive(now) && now - other_version_heard < kSilence;
   }

@@ -53,6 +53,7 @@ std::optional<Transmit> Partnership::poll_transmit(Instant now, ByteSpan buffer)
 }
 
 void Partnership::add_cut(Instant now, Cut cut) {
+  if (cut.born < member_.serving().input_from) return;
   feed_.add(std::move(cut), now - elected_);
   health_.last_input = now;
 }
@@ -105,8 +106,11 @@ void Partnership::advance(Instant now, bool stored) {
   if (member_.state().role == Role::kDeposed) step_down(now, stored);
   departure_.advance(now, feed_.last_birth() != kLongAgo, health_.input_ended);
   // Where the show has gone on after our input, the end of that is not the event's.
-  if (member_.state().role == Role::kStandby)
-    health_.is_spent = health_.input_ended && (feed_.is_outrun(now) || departure_.saw_end());
+  if (member_.state().role == Role::kStandby) {
+    const bool owes_close = member_.serving().head.event != 0 && member_.end_is_ordered();
+    health_.is_spent = owes_close ? member_.ender(now, true) != nullptr
+                                  : health_.input_ended && (feed_.is_outrun(now) || departure_.saw_end());
+  }
 }
 
 void Partnership::await_relief(Instant now) {
@@ -117,6 +121,11 @@ void Partnership::await_relief(Instant now) {
 }
 
 void Partnership::take_copies(Instant now) {
+  if (member_.state().rests) {
+    std::ignore = member_.copier().take_arrivals();
+    std::ignore = member_.copier().take_dealt();
+    return;
+  }
   for (const Segment& copy : member_.copier().take_arrivals()) {
     feed_.note_copy(now, copy);
     if (renew_at_ != kNever) successors_.emplace(copy.id, copy);
@@ -299,7 +308,8 @@ void Partnership::end_event(Instant now, EventTime time) {
 
 // A standby leaves once both archives are whole, and it has offered the input that it kept.
 bool Partnership::stays_for_copies(Instant now) const {
-  return ended_at_ > now - kLongestStay && member_.find(now, [](const State&) { return true; }) != nullptr;
+  return ended_at_ > now - kLongestStay &&
+         member_.find(now, [](const State& each) { return !each.rests; }) != nullptr;
 }
 
 bool Partnership::ends_elsewhere(Instant now) const {

@@ -19,12 +19,12 @@ bool take_field(std::string_view& text, std::string_view name, auto& number, int
 std::string to_text(const Record& record) {
   return fmt::format(
       "term {} holder {:x} segment {} born_ms {} audience {:d} alone_from {} ended {:d} without {:x} "
-      "first_term {} tickets {:d} ending {} ended_at {} end_ms {} event {} id {:x}",
+      "first_term {} tickets {:d} ending {} ended_at {} end_ms {} event {} id {:x} number {}",
       record.term, static_cast<std::uint64_t>(record.holder), record.published.number,
       record.published.born.time_since_epoch() / 1ms, record.reaches_audience, record.alone_from,
       int{record.ended} + int{record.by_input}, record.without, record.first_term, record.has_tickets,
       static_cast<int>(record.ending), record.ended_at, record.end_time.time_since_epoch() / 1ms,
-      record.published.event.ordinal, record.published.event.random);
+      record.published.event.ordinal, record.published.event.random, record.event);
 }
 
 // Earlier versions wrote fewer fields.
@@ -43,6 +43,7 @@ Result<Record> parse_record(std::string_view text) {
   std::uint64_t ended_at = 0;
   std::uint64_t end_ms = 0;
   EventId event;
+  std::uint32_t served = 0;
   const bool valid =
       take_field(text, "term ", term) && take_field(text, " holder ", holder, 16) &&
       (text.empty() || (take_field(text, " segment ", number) && take_field(text, " born_ms ", born_ms) &&
@@ -54,7 +55,8 @@ Result<Record> parse_record(std::string_view text) {
       (text.empty() || take_field(text, " ended_at ", ended_at)) &&
       (text.empty() || take_field(text, " end_ms ", end_ms)) &&
       (text.empty() ||
-       (take_field(text, " event ", event.ordinal) && take_field(text, " id ", event.random, 16)));
+       (take_field(text, " event ", event.ordinal) && take_field(text, " id ", event.random, 16))) &&
+      (text.empty() || take_field(text, " number ", served));
   if (!valid || term >= kLastTerm || (number | born_ms | alone_from | ended_at | end_ms) >> 48 != 0)
     return fail("the event's key in etcd holds something else; delete it");
   return Record{term,
@@ -70,7 +72,8 @@ Result<Record> parse_record(std::string_view text) {
                 tickets != 0,
                 Ending{ending},
                 static_cast<SegmentId>(ended_at),
-                EventTime{static_cast<std::int64_t>(end_ms) * 1ms}};
+                EventTime{static_cast<std::int64_t>(end_ms) * 1ms},
+                served};
 }
 
 }  // namespace mixcast::standby

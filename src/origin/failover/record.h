@@ -7,6 +7,7 @@
 #include "base/result.h"
 #include "base/segment.h"
 #include "base/term.h"
+#include "origin/failover/serving.h"
 
 namespace mixcast::standby {
 
@@ -66,6 +67,7 @@ struct Record {
   SegmentId ended_at = 0;
   // When the organizer pressed End. It outlasts `ended` while that may be on no disk, and nothing follows it.
   EventTime end_time;
+  EventNumber event = 0;  // That the holder serves, and that `ended` is about.
 
   bool operator==(const Record&) const = default;
 };

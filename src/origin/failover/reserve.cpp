@@ -79,6 +79,13 @@ bool Reserve::add(Cut cut, bool by_packets, bool publishing) {
   return index_.skips_from(position) || (by_packets && lacks_packets);
 }
 
+void Reserve::forget_input() {
+  cuts_.clear();
+  next_ = 0;
+  lead_.reset();
+  index_.forget_before(index_.size());
+}
+
 bool Reserve::note_published(const Segment& segment) {
   const bool highest = published_.empty() || segment.id > published_.rbegin()->first;
   latest_birth_ = std::max(latest_birth_, segment.born);
@@ -88,6 +95,16 @@ bool Reserve::note_published(const Segment& segment) {
   });
   if (published_.size() > kMostPublished) published_.erase(published_.begin());
   return highest;
+}
+
+void Reserve::part_from(const std::function<bool(EventId)>& has_ended) {
+  for (Segment& segment : std::views::values(published_)) {
+    if (segment.media.empty() || !has_ended(segment.run.event)) continue;
+    segment.media = {};
+    tie_.reset();
+    is_tied_ = false;
+    correction_ = 0;
+  }
 }
 
 void Reserve::keep_tie(Duration offset) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <optional>
 
@@ -41,8 +42,11 @@ class Reserve {
   // the cut or, with `by_packets`, anything at all. While we are `publishing`, no cut is too old to be
   // polled.
   bool add(Cut cut, bool by_packets = false, bool publishing = false);
+  void forget_input();
   // Ours or a partner's, in any order. Returns whether it has the highest number so far.
   bool note_published(const Segment& segment);
+  // No input is tied to the segments of an event for which `has_ended` holds, however alike they are.
+  void part_from(const std::function<bool(EventId)>& has_ended);
 
   // For a standby to call as often as it likes. `offset` is the event clock less ours.
   void keep_tie(Duration offset);

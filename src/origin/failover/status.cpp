@@ -102,6 +102,8 @@ Status describe(Instant now, const Election& election, std::span<const Partner> 
         "handover "
         "--force`.";
   }
+  status.heard.event = registrar.record().event;
+  if (own.role == Role::kActing) status.in_office = own.head.event;
   bool others_unfit = true;
   for (std::size_t i = 0; const Partner& partner : partners) {
     const std::string& trouble = copier.trouble(i++);
@@ -109,7 +111,11 @@ Status describe(Instant now, const Election& election, std::span<const Partner> 
                                                 : partner.has_other_version(now) ? "another version"
                                                                                  : "gone"});
     status.partners_api.add(partner.state.api);
+    status.heard.add(partner.state.head);
     if (!partner.alive(now)) continue;
+    status.shares_event |=
+        partner.heard_before_end && own.head.event != 0 && partner.state.head.event == own.head.event;
+    if (partner.state.role == Role::kActing) status.in_office = partner.state.head.event;
     status.partner_acts = status.partner_acts || partner.state.acts();
     status.tied = status.tied || (partner.state.ready() && partner.state.match == Match::kTied);
     others_unfit = others_unfit && is_unfit(partner.state);

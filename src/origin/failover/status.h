@@ -39,6 +39,10 @@ struct Status {
   bool one_disk = false;           // It publishes without waiting for a partner's disk.
   bool input_on_one_disk = false;  // Some kept input has yet to be copied.
   ApiProgress partners_api;
+  Head heard;                 // The most that partners and the record say.
+  bool shares_event = false;  // A partner has been heard serving this server's event.
+  EventNumber in_office = 0;  // The event of the server that acts.
+  bool is_level = false;      // Every partner answers, and has nothing that this disk lacks.
   // What this server serves went on then, as etcd or the acting partner said. No earlier End will end it.
   Instant went_on_at = kLongAgo;
 };

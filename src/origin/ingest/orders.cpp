@@ -13,10 +13,11 @@ std::string carry_out(const std::string& order, Stage& stage) {
   std::string serial;
   std::string verb;
   std::string object;
-  std::int64_t old_held_at_us = 0;
-  std::istringstream{order} >> serial >> verb >> object >> old_held_at_us;
-  if (verb == "key" && !object.empty()) stage.set_key(object, Instant{old_held_at_us * 1us});
+  std::int64_t at_us = 0;
+  std::istringstream{order} >> serial >> verb >> object >> at_us;
+  if (verb == "key" && !object.empty()) stage.set_key(object, Instant{at_us * 1us});
   if (verb == "drop") stage.drop(object);
+  if (verb == "ended") stage.drop_earlier(Instant{at_us * 1us});
   const auto publisher = stage.publisher();
   if (!publisher) return serial;
   return fmt::format("{} {} {:d} {}", serial, publisher->id, publisher->has_connection, publisher->who);

@@ -23,6 +23,7 @@ void tell_refusal(std::string_view who, std::string_view why) {
 Stage::Turn::Turn(Stage& stage, std::string who, std::function<void()> hang_up)
     : stage_(stage),
       id_(fmt::format("{:016x}", Reader{fresh_seed()}.u64())),
+      began_(host_now()),
       who_(std::move(who)),
       hang_up_(std::move(hang_up)),
       heard_(host_now()),
@@ -153,6 +154,13 @@ void Stage::drop(const std::string& id) {
   std::unique_lock lock{mutex_};
   if (turn_ == nullptr || turn_->id_ != id || !turn_->hang_up_) return;
   tell(fmt::format("the organizer has dropped {}", turn_->who_));
+  hang_up(lock);
+}
+
+void Stage::drop_earlier(Instant ended) {
+  std::unique_lock lock{mutex_};
+  if (turn_ == nullptr || turn_->began_ > ended || !turn_->hang_up_) return;
+  tell(fmt::format("dropped {}, since its event has ended", turn_->who_));
   hang_up(lock);
 }
 

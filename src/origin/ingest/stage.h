@@ -80,6 +80,7 @@ class Stage {
 
     Stage& stage_;
     const std::string id_;
+    const Instant began_;
     Instant showed_key_at_ = kLongAgo;  // So it stays for one that needs none.
     std::string who_;
     std::function<void()> hang_up_;
@@ -111,6 +112,8 @@ class Stage {
   [[nodiscard]] std::optional<Publisher> publisher();
   // Hangs up on that publisher, if it is still on, and gives it a moment to leave.
   void drop(const std::string& id);
+  // The same for one that was on by then, on this host's clock, when its event was ended.
+  void drop_earlier(Instant ended);
 
   // The stream key is asked of each new connection, so a change spares the publisher. But one that came after
   // `old_held_at`, on this host's clock, may have shown a key that was replaced already, and is dropped.

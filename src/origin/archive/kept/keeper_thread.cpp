@@ -75,8 +75,7 @@ void KeeperThread::run(const std::stop_token& stop, Keeper::Config config) {
   while (!stop.stop_requested()) {
     serve_fetch(keeper);
     const bool over = over_;
-    const Result<> swept =
-        sweep(keeper, std::min<Instant>(last_due_, over ? kNever : host_now() - Keeper::kPatience));
+    const Result<> swept = sweep(keeper, over ? kNever : host_now() - Keeper::kPatience);
     if (over && swept) keeper.seal();
     std::unique_lock lock{mutex_};
     for (KeptCommit& commit : keeper.take_commits()) commits_.push_back(std::move(commit));
@@ -86,7 +85,7 @@ void KeeperThread::run(const std::stop_token& stop, Keeper::Config config) {
     changed_.wait_for(lock, stop, kSweepPeriod,
                       [&] { return mail_.bytes > kMuchMail || to_fetch_ || over_ != over; });
   }
-  outcome_ = sweep(keeper, last_due_);
+  outcome_ = sweep(keeper, kNever);
   if (outcome_) keeper.seal();
 }
 

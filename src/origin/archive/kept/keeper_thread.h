@@ -32,8 +32,6 @@ class KeeperThread {
   // Nothing more of this event will be published, so all that is missing is written.
   void settle_all();
   [[nodiscard]] bool has_settled_all() const { return all_settled_; }
-  // The organizer has ended the event. What is still on its way to being published need not be kept.
-  void close(Instant now) { last_due_ = std::min<Instant>(last_due_, now - Keeper::kPatience); }
   // Writes all else that is missing, and stops. It fails if some of that is not on disk.
   Result<> finish();
 
@@ -52,7 +50,6 @@ class KeeperThread {
 
   std::atomic<Duration> offset_;
   std::atomic<SegmentId> first_held_ = 0;  // 0: none.
-  std::atomic<Instant> last_due_ = kNever;
   std::atomic<bool> over_ = false;
   std::atomic<bool> all_settled_ = false;
   std::mutex mutex_;

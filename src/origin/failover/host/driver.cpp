@@ -11,9 +11,11 @@ constexpr Duration kInspectionPeriod = 250ms;
 constexpr Duration kProbePeriod = 1s;
 constexpr Duration kHungDisk = 2s;
 
-Result<Record> record_in(const Etcd::Entry& entry) {
+// A record that no partner has written counts as none, as if etcd had been wiped.
+Result<Record> record_in(const Key& key, const Etcd::Entry& entry) {
   if (entry.revision == 0) return Record{};
   return parse_record(entry.value).map([&](Record record) {
+    if (!without_tag(key, entry.value)) record = {};
     record.revision = entry.revision;
     return record;
   });
@@ -45,7 +47,7 @@ Result<std::unique_ptr<Driver>> Driver::open(const Config& config, const EventKe
                                              KeeperThread& keeper) {
   auto etcd = Etcd::open(config.etcd);
   if (!etcd) return fail("--etcd: {}", etcd.error());
-  std::unique_ptr<Driver> driver{new Driver{std::move(*etcd), key.channel, data, retention}};
+  std::unique_ptr<Driver> driver{new Driver{std::move(*etcd), key, data, retention}};
   return Links::open(listen, partner_key(key, "copies"), driver->mailbox_).map([&](Links links) {
     driver->links_.emplace(std::move(links));
     driver->spares_.emplace(data, config.partners, keeper, *driver->links_);
@@ -53,8 +55,11 @@ Result<std::unique_ptr<Driver>> Driver::open(const Config& config, const EventKe
   });
 }
 
-Driver::Driver(Etcd etcd, const ChannelId& channel, const Path& data, const Retention& retention)
-    : etcd_(std::move(etcd)), etcd_key_("/mixcast/" + to_hex(channel)), library_(data, retention, mailbox_) {}
+Driver::Driver(Etcd etcd, const EventKey& key, const Path& data, const Retention& retention)
+    : etcd_(std::move(etcd)),
+      etcd_key_("/mixcast/" + to_hex(key.channel)),
+      record_key_(partner_key(key, "record")),
+      library_(data, retention, mailbox_) {}
 
 void Driver::deliver(Instant now, Member& member) {
   for (Input& input : mailbox_.take()) {
@@ -103,9 +108,10 @@ void Driver::dispatch(Instant now, Member& member) {
 void Driver::carry_out(const EtcdCall& call) {
   etcd_worker_.post([this, swap = call.swap](const std::stop_token& stop) {
     if (stop.stop_requested()) return;
-    const auto entry = etcd_.compare_and_swap(etcd_key_, {to_text(swap), swap.revision}, etcd_value_);
+    const auto entry =
+        etcd_.compare_and_swap(etcd_key_, {with_tag(record_key_, to_text(swap)), swap.revision}, etcd_value_);
     if (entry) etcd_value_ = entry->value;
-    mailbox_.put(EtcdAnswer{entry.and_then(record_in)});
+    mailbox_.put(EtcdAnswer{entry.and_then(std::bind_front(record_in, record_key_))});
   });
 }
 

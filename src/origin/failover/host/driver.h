@@ -38,13 +38,14 @@ class Driver {
   [[nodiscard]] pollfd interest() const { return mailbox_.interest(); }
 
  private:
-  Driver(Etcd etcd, const ChannelId& channel, const Path& data, const Retention& retention);
+  Driver(Etcd etcd, const EventKey& key, const Path& data, const Retention& retention);
 
   void carry_out(const EtcdCall& call);
 
   Mailbox mailbox_;
   Etcd etcd_;
   std::string etcd_key_;
+  Key record_key_;
   std::string etcd_value_;  // The worker's own: EtcdCall::seen, as whichever version has written it.
   Worker etcd_worker_;
   Library library_;

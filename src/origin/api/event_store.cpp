@@ -1,0 +1,300 @@
+#include "origin/api/event_store.h"
+
+#include <sstream>
+
+#include "base/crypto/hex.h"
+
+namespace mixcast::api {
+namespace {
+
+constexpr Duration kPollPeriod = 250ms;
+constexpr Duration kReadingPeriod = 1s;
+constexpr Duration kLongestAnswer = 15s;
+constexpr int kMostSwaps = 20;
+
+tl::unexpected<Refusal> lacks_etcd(const std::string& why) {
+  return refuse(503, "etcd_unavailable", "etcd has not confirmed it, so repeat the request: {}", why);
+}
+
+std::string to_text(const Ledger& ledger) {
+  std::string text = "events";
+  for (const std::string& word : ledger.words()) text.append(" ").append(word);
+  return text;
+}
+
+Ledger parse_ledger(std::string_view text) {
+  Ledger ledger;
+  std::istringstream words{std::string{text}};
+  for (std::string word; words >> word;) ledger.add(word);
+  return ledger;
+}
+
+}  // namespace
+
+tl::unexpected<Refusal> no_such_event(EventNumber event, EventNumber newest) {
+  return refuse(404, "no_such_event", "there is no event {}: the newest is {}", event, newest);
+}
+
+Result<std::unique_ptr<EventStore>> EventStore::open(Config config) {
+  auto saved = read_ledger(config.data);
+  if (!saved) return fail("{}", saved.error());
+  std::optional<standby::Etcd> etcd;
+  if (!config.etcd.urls.empty()) {
+    auto opened = standby::Etcd::open(config.etcd);
+    if (!opened) return fail("{}", opened.error());
+    etcd.emplace(std::move(*opened));
+  }
+  return std::unique_ptr<EventStore>{new EventStore{std::move(config), std::move(*saved), std::move(etcd)}};
+}
+
+EventStore::EventStore(Config config, Ledger saved, std::optional<standby::Etcd> etcd)
+    : config_(std::move(config)),
+      key_(standby::partner_key(config_.key, "events")),
+      etcd_(std::move(etcd)),
+      events_{.ledger = saved, .is_current = !etcd_, .is_complete = !etcd_},
+      saved_(std::move(saved)) {
+  events_.ledger.add(config_.inheritance().value_or(Ledger{}));
+  // What the archive adds is stored, and told of, only after start().
+  Events first = events_;
+  if (const auto catalog = read_catalog(config_.data)) first.ledger.learn_from(*catalog);
+  published_ = std::make_shared<const Events>(std::move(first));
+}
+
+void EventStore::start(OnClosed on_closed) {
+  on_closed_ = std::move(on_closed);
+  thread_ = std::jthread{std::bind_front(&EventStore::run, this)};
+}
+
+std::shared_ptr<const Events> EventStore::now() const {
+  const std::scoped_lock lock{mutex_};
+  return published_;
+}
+
+void EventStore::begin(EventNumber event, bool may_open, Done done) {
+  post([this, event, may_open, done = std::move(done)] {
+    const Outcome<> outcome = sync().and_then([&] { return try_begin(event, may_open); });
+    publish();
+    done(outcome);
+  });
+}
+
+// A request may come before this server has opened the event that its start begins.
+EventNumber EventStore::newest_event() const {
+  return has_opened_ ? events_.ledger.newest() : events_.ledger.running_at(EventTime::max());
+}
+
+Outcome<> EventStore::try_begin(EventNumber event, bool may_open) {
+  Ledger next = events_.ledger;
+  const EventNumber newest = newest_event();
+  if (next.is_over(event))
+    return refuse(409, "event_ended", "event {} has ended, and the next is {}", event, newest + 1);
+  if (event != newest) {
+    if (!next.is_closed(newest)) return refuse(409, "event_not_ended", "end event {} first", newest);
+    if (event != newest + 1) return refuse(409, "not_next_event", "the next event is {}", newest + 1);
+    if (!may_open)
+      return refuse(
+          409, "no_next_event",
+          "this server runs only one event, by --exit-at-end or since its input is a file or stdin");
+  }
+  next.add(event, {.begun = true});
+  if (etcd_) return exchange(next).map([&] { events_.ledger = next; });
+  if (const Result<> saved = save(next); !saved && event != newest) {
+    std::ignore = write_ledger(config_.data, events_.ledger);
+    return refuse(507, "disk_failed", "{}", saved.error());
+  }
+  events_.ledger = next;
+  return {};
+}
+
+void EventStore::order_end(EventNumber event, EventTime time, Done done) {
+  post([this, event, time, done = std::move(done)] {
+    const Ledger& ledger = events_.ledger;
+    // A partner may have begun it.
+    if (!events_.is_complete || event > ledger.newest()) {
+      if (const Outcome<> synced = sync(); !synced) return done(synced);
+    }
+    const EventNumber newest = newest_event();
+    if (event != newest && !ledger.events().contains(event)) return done(no_such_event(event, newest));
+    if (event == newest) events_.ledger.add(event, {.ordered = time});
+    if (!etcd_) events_.held.insert(event);
+    if (!events_.held.contains(event)) asked_[event] = host_now();
+    publish();
+    done({});
+  });
+}
+
+void EventStore::note_opened(EventNumber event) {
+  post([this, event] {
+    events_.ledger.add(event, {});
+    opened_ = event;
+    has_opened_ = true;
+    read_archive();
+  });
+}
+
+void EventStore::note(EventNumber event, const Ledger::Entry& facts) {
+  post([this, event, facts] { events_.ledger.add(event, facts); });
+  const std::scoped_lock lock{mutex_};
+  noted_.add(event, facts);
+  Events next = *published_;
+  next.ledger.add(noted_);
+  published_ = std::make_shared<const Events>(std::move(next));
+}
+
+void EventStore::note_finished(EventNumber event, std::optional<EventTime> ordered, EventId newest,
+                               bool has_all) {
+  post([=, this] {
+    if (!events_.ledger[event].ordered) events_.ledger.add(event, {.ordered = ordered});
+    if (!has_all) std::ignore = sync();
+    finishing_.push_back({event, newest, has_all});
+  });
+}
+
+void EventStore::note_heard(const standby::Head& head) {
+  post([this, head] {
+    if (!sync() && std::max(head.event, head.ended) > events_.ledger.newest()) events_.is_complete = false;
+    events_.ledger.add(head.event, {});
+    events_.ledger.add(head.ended, {.ordered = head.ended_at});
+    events_.is_current = events_.is_current || head.event != 0;
+    publish();
+  });
+}
+
+void EventStore::note_level(Instant now, EventNumber in_office) {
+  level_at_ = now;
+  in_office_ = in_office;
+}
+
+void EventStore::post(std::function<void()> job) {
+  const std::scoped_lock lock{mutex_};
+  jobs_.push_back(std::move(job));
+  posted_.notify_one();
+}
+
+void EventStore::run(const std::stop_token& stop) {
+  std::ignore = sync();
+  read_archive();
+  for (std::unique_lock lock{mutex_};;) {
+    const auto jobs = std::exchange(jobs_, {});
+    if (jobs.empty() && stop.stop_requested()) return;
+    lock.unlock();
+    for (const auto& job : jobs) job();
+    tend();
+    lock.lock();
+    posted_.wait_for(lock, stop, kPollPeriod, [&] { return !jobs_.empty(); });
+  }
+}
+
+// etcd comes before the disk, which may hang. Whichever refuses is tried again on the next round.
+void EventStore::tend() {
+  if (!finishing_.empty() || !asked_.empty() || (has_unclosed_past() && host_now() >= next_reading_))
+    read_archive();
+  std::ignore = sync();
+  publish();
+  const Result<> saved = save(events_.ledger);
+  if (!saved && std::exchange(complaint_, saved.error()) != saved.error()) warn(complaint_);
+  if (saved_.is_closed(closed_) || shared_.is_closed(closed_)) events_.finished = closed_;
+  publish();
+}
+
+bool EventStore::has_unclosed_past() const {
+  return std::ranges::any_of(events_.ledger.events(), [&](const auto& each) {
+    return each.first < events_.ledger.newest() && !each.second.recording;
+  });
+}
+
+void EventStore::read_archive() {
+  next_reading_ = host_now() + kReadingPeriod;
+  const EventNumber in_office = etcd_ ? in_office_.load() : events_.ledger.newest();
+  const auto catalog = read_catalog(config_.data);
+  if (!catalog) {
+    if (std::exchange(complaint_, catalog.error()) != catalog.error()) warn(complaint_);
+    return;
+  }
+  Ledger next = events_.ledger;
+  next.learn_from(*catalog);
+  std::set<EventNumber> served;
+  for (const auto& [event, newest, has_all] : std::exchange(finishing_, {})) {
+    next.close(closed_ = event, *catalog, newest);
+    served.insert(event);
+    if (has_all) events_.held.insert(event);
+  }
+  // Nobody adds video to an event once a later one has a primary.
+  for (const auto& [event, before] : events_.ledger.events()) {
+    if (event < in_office) next.close(event, *catalog);
+    const auto recording = next[event].recording;
+    if (recording && (!before.recording || served.contains(event))) on_closed_(event, *recording);
+  }
+  if (const auto event = std::exchange(opened_, std::nullopt)) next.inherit(*event, *catalog);
+  events_.ledger = next;
+  find_held(*catalog);
+}
+
+void EventStore::find_held(const Catalog& catalog) {
+  for (const auto& [event, since] : asked_) {
+    const auto recording = events_.ledger[event].recording;
+    if (!recording) continue;
+    const auto is_it = [&](const Catalog::Entry& each) { return each.id.ordinal == recording->ordinal; };
+    const auto video = std::ranges::find_if(catalog.events(), is_it);
+    const bool is_level = level_at_.load() > since;
+    const bool is_held = video == catalog.events().end()
+                             ? recording->ordinal == 0 || is_level
+                             : catalog.holds_all_of(*video) || (video->end && is_level);
+    if (is_held) events_.held.insert(event);
+  }
+  std::erase_if(asked_, [&](const auto& each) {
+    return events_.held.contains(each.first) || host_now() - each.second > kLongestAnswer;
+  });
+}
+
+// Afterwards etcd and `ledger` each have the other's facts. A value that a partner has not written is empty.
+Outcome<> EventStore::exchange(Ledger& ledger) {
+  if (!etcd_) return {};
+  const std::string name = fmt::format("/mixcast/{}/events", to_hex(config_.key.channel));
+  auto entry = etcd_->compare_and_swap(name, {.revision = -1});
+  for (int swaps = 0; entry && swaps < kMostSwaps; ++swaps) {
+    shared_ = parse_ledger(standby::without_tag(key_, entry->value).value_or(""));
+    ledger.add(shared_);
+    if (ledger == shared_) return {};
+    entry = etcd_->compare_and_swap(name, {standby::with_tag(key_, to_text(ledger)), entry->revision},
+                                    entry->value);
+  }
+  return lacks_etcd(entry ? "a partner keeps changing the events" : entry.error());
+}
+
+Outcome<> EventStore::sync() {
+  Outcome<> outcome = exchange(events_.ledger);
+  events_.was_cut_off = events_.was_cut_off || (!outcome && !events_.is_current);
+  if (!outcome || events_.is_complete) return outcome;
+  // The settings are being read from the same etcd.
+  auto inherited = config_.inheritance();
+  for (const Instant limit = host_now() + config_.etcd.patience; !inherited && host_now() < limit;) {
+    std::this_thread::sleep_for(10ms);
+    inherited = config_.inheritance();
+  }
+  if (!inherited && events_.ledger.newest() == 0) return lacks_etcd("the settings have yet to be read");
+  events_.ledger.add(inherited.value_or(Ledger{}));
+  events_.is_current = events_.is_complete = true;
+  return {};
+}
+
+// Nobody else could finish a lone server's End. So after a crash that event is still open, for the End's
+// repeat.
+Result<> EventStore::save(const Ledger& all) {
+  Ledger ledger;
+  for (auto [event, facts] : all.events()) {
+    if (!etcd_ && !facts.recording) facts.ordered = saved_[event].ordered;
+    ledger.add(event, facts);
+  }
+  if (ledger == saved_) return {};
+  return write_ledger(config_.data, ledger).map([&] { saved_ = ledger; });
+}
+
+void EventStore::publish() {
+  Events next = events_;
+  const std::scoped_lock lock{mutex_};
+  next.ledger.add(noted_);
+  published_ = std::make_shared<const Events>(std::move(next));
+}
+
+}  // namespace mixcast::api

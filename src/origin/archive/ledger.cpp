@@ -1,0 +1,132 @@
+#include "origin/archive/ledger.h"
+
+#include <algorithm>
+#include <ranges>
+#include <sstream>
+
+namespace mixcast {
+
+void Ledger::add(EventNumber event, const Entry& facts) {
+  if (event < 1 || event > kLastEventNumber) return;
+  Entry& entry = events_[event];
+  entry.begun = entry.begun || facts.begun;
+  if (facts.ordered) {
+    const EventTime time = floor<std::chrono::milliseconds>(*facts.ordered);
+    entry.ordered = std::min(entry.ordered.value_or(time), time);
+  }
+  entry.inherited = std::max(entry.inherited, facts.inherited);
+  entry.recording = std::max(entry.recording, facts.recording);
+  while (events_.size() > kMostKept) events_.erase(events_.begin());
+}
+
+void Ledger::add(const Ledger& other) {
+  for (const auto& [event, facts] : other.events_) add(event, facts);
+}
+
+void Ledger::add(const std::string& word) {
+  const std::size_t dot = std::min(word.find('.'), word.size());
+  const std::string kind = word.substr(dot);
+  std::string numbers = word.substr(0, dot);
+  std::ranges::replace(numbers, '-', ' ');
+  std::istringstream fields{numbers};
+  EventNumber event = 0;
+  std::int64_t ms = 0;
+  EventId id;
+  fields >> event;
+  if (kind == ".opened") add(event, {});
+  if (kind == ".begun") add(event, {.begun = true});
+  if (kind == ".order" && fields >> ms && ms >> 48 == 0) add(event, {.ordered = EventTime{ms * 1ms}});
+  if (kind == ".inherits" && fields >> id.ordinal) add(event, {.inherited = id.ordinal});
+  if (kind == ".close" && fields >> id.ordinal >> std::hex >> id.random) add(event, {.recording = id});
+}
+
+std::set<std::string> Ledger::words() const {
+  std::set<std::string> words;
+  for (const auto& [event, entry] : events_) {
+    const auto& [begun, ordered, inherited, recording] = entry;
+    words.insert(fmt::format("{}.{}", event, begun ? "begun" : "opened"));
+    if (ordered) words.insert(fmt::format("{}-{}.order", event, ordered->time_since_epoch() / 1ms));
+    if (inherited != 0) words.insert(fmt::format("{}-{}.inherits", event, inherited));
+    if (recording)
+      words.insert(fmt::format("{}-{}-{:x}.close", event, recording->ordinal, recording->random));
+  }
+  return words;
+}
+
+void Ledger::learn_from(const Catalog& catalog) {
+  for (const Catalog::Entry& each : catalog.events()) add(each.number, {});
+  for (const auto known = events_; const EventNumber event : std::views::keys(known)) {
+    const Catalog::Entry* video = find_recording(event, catalog);
+    if (video != nullptr && catalog.holds_end_of(*video)) close(event, catalog);
+  }
+}
+
+// That is video of an earlier version or of `mixcast origin`, or of a server that took a used number.
+void Ledger::inherit(EventNumber event, const Catalog& catalog) {
+  if (catalog.events().empty() || catalog.events().back().end || is_closed(event)) return;
+  const Catalog::Entry& last = catalog.events().back();
+  const auto has_it = [&](const Entry& each) {
+    const EventId id = each.recording.value_or(EventId{});
+    return each.inherited == last.id.ordinal ||
+           (last.number == 0 ? id.ordinal >= last.id.ordinal : id == last.id);
+  };
+  const Entry named = (*this)[last.number];
+  const bool is_misnamed = named.recording && named.ordered && *named.ordered < last.began;
+  if ((last.number == 0 || is_misnamed) && std::ranges::none_of(std::views::values(events_), has_it))
+    add(event, {.inherited = last.id.ordinal});
+}
+
+void Ledger::close(EventNumber event, const Catalog& catalog, EventId newest) {
+  if (is_closed(event)) return;
+  const Catalog::Entry* video = find_recording(event, catalog);
+  EventId recording = video != nullptr ? video->id : EventId{(*this)[event].inherited};
+  const bool is_its = number_of(newest) == event || newest.ordinal == recording.ordinal;
+  if (is_its && (video == nullptr || (!video->end && newest.ordinal > recording.ordinal))) recording = newest;
+  add(event, {.recording = recording});
+}
+
+// Of an event in several parts it is the one with the end, or else the last.
+const Catalog::Entry* Ledger::find_recording(EventNumber event, const Catalog& catalog) const {
+  const std::uint32_t inherited = (*this)[event].inherited;
+  const Catalog::Entry* found = nullptr;
+  for (const Catalog::Entry& each : catalog.events()) {
+    const bool is_its = each.number == event || number_of(each.id) == event || each.id.ordinal == inherited;
+    if (is_its && (found == nullptr || !found->end || each.end)) found = &each;
+  }
+  return found;
+}
+
+Ledger::Entry Ledger::operator[](EventNumber event) const {
+  const auto found = events_.find(event);
+  return found != events_.end() ? found->second : Entry{};
+}
+
+EventNumber Ledger::last_ordered() const {
+  EventNumber last = 0;
+  for (const auto& [event, entry] : events_) {
+    if (entry.ordered) last = event;
+  }
+  return last;
+}
+
+bool Ledger::is_over(EventNumber event) const {
+  return event < newest() || (*this)[event].ordered || is_closed(event);
+}
+
+EventNumber Ledger::running_at(EventTime time) const {
+  for (const auto& [event, entry] : events_) {
+    if (entry.ordered > time) return event;
+  }
+  return newest() + (events_.empty() || is_over(newest()) ? 1 : 0);
+}
+
+Occasion Ledger::occasion(EventNumber event) const {
+  Occasion occasion{event};
+  for (const auto& [other, entry] : events_) {
+    if (other < event && entry.recording)
+      occasion.closed_ordinal = std::max(occasion.closed_ordinal, entry.recording->ordinal);
+  }
+  return occasion;
+}
+
+}  // namespace mixcast

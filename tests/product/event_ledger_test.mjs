@@ -1,0 +1,137 @@
+// An End ends only its own event, and a pair replicates between events too.
+import assert from "node:assert/strict";
+import { readdirSync, rmSync } from "node:fs";
+import { join } from "node:path";
+import { describe, it } from "node:test";
+
+import { Api, Receiver } from "./api.mjs";
+import { Show, sleep, until } from "./harness.mjs";
+import { Pair, succeeds } from "./pair.mjs";
+
+const KEY = "the-stream-key";
+
+class Day {
+  apis = [];
+
+  constructor(show) {
+    show.atEventEnd = [];
+    this.show = show;
+    this.pair = new Pair(show);
+  }
+
+  #flags(index) {
+    return ["--no-port-mapping", "--input", `rtmp://${this.pair.hosts[index]}:1935`, "--stream-key", KEY];
+  }
+
+  async start(...indices) {
+    if (!this.pair.etcd) this.pair.startEtcd();
+    for (const index of indices) this.apis[index] = new Api((await this.pair.start(index, ...this.#flags(index))).control);
+  }
+
+  async startAlone() {
+    [this.show.origin, this.show.data] = [this.pair.hosts[0], "data0"];
+    this.pair.servers[0] = await this.show.broadcast(...this.#flags(0));
+    this.apis[0] = new Api(this.show.control);
+  }
+
+  // Resolves to the indices of the primary and of the other.
+  elected() {
+    return until("one acts", async () => {
+      const acts = await Promise.all(this.apis.map((api) => api.get("status").then(({ standby }) => standby?.acting, () => false)));
+      return acts.includes(true) && (acts[0] ? [0, 1] : [1, 0]);
+    });
+  }
+
+  // It is repeated as docs/api.md says.
+  ask(index, ...request) {
+    return until(`${request} is answered with 200`, () => this.apis[index].ok(...request));
+  }
+
+  async play(match, ...indices) {
+    await this.show.makeClip(`match${match}.mp4`, 2, 15, `-b:v 300k -vf hue=h=${match * 70}`);
+    const outputs = indices.map((index) => `-c copy -f flv rtmp://${this.pair.hosts[index]}:1935/live/${KEY}`);
+    await succeeds(this.show.ffmpeg(`-re -i match${match}.mp4 ${outputs.join(" ")}`));
+  }
+
+  async expectExport(index, recording, match) {
+    const out = `${index}-${recording}.ts`;
+    await succeeds(this.show.mixcast("archive", "export", "--data", `data${index}`, "--event", recording, "--out", out));
+    assert.deepEqual((await this.show.decode(out)).video, (await this.show.decode(`match${match}.mp4`)).video);
+  }
+}
+
+const story = (name, body) => it(name, () => Show.of((show) => body(new Day(show), show)));
+const ended = (id, recording) => ({ id, state: "ended", recording });
+
+describe("events", { concurrency: true }, () => {
+  story("a standby that sleeps from a Begin to the next ends and reopens nothing", async (day) => {
+    await day.start(0, 1);
+    const [primary, standby] = await day.elected();
+    day.pair.servers[standby].child.kill("SIGSTOP");
+    await day.play(1, primary);
+    assert.deepEqual(await day.ask(primary, "POST", "events/1/end"), ended(1, 1));
+    await day.ask(primary, "PUT", "events/2");
+    day.pair.servers[standby].child.kill("SIGCONT");
+    assert.deepEqual(await day.ask(standby, "POST", "events/1/end"), ended(1, 1));
+    assert.equal((await day.ask(standby, "PUT", "events/2")).state, "open");
+    await day.elected();
+    await day.play(2, 0, 1);
+    for (const index of [0, 1]) assert.deepEqual(await day.ask(index, "POST", "events/2/end"), ended(2, 2));
+    for (const index of [0, 1]) for (const match of [1, 2]) await day.expectExport(index, match, match);
+  });
+
+  story("an End straight after a start or a Begin ends that event, and no other begins", async (day) => {
+    await day.start(0, 1);
+    await day.elected();
+    await day.play(1, 0, 1);
+    await sleep(1000);
+    await Promise.all(day.pair.servers.map((server) => server.stop()));
+    await day.start(0, 1);
+    for (const index of [0, 1]) assert.deepEqual(await day.ask(index, "POST", "events/1/end"), ended(1, 1));
+    await day.ask(0, "PUT", "events/2");
+    for (const index of [0, 1]) assert.deepEqual(await day.ask(index, "POST", "events/2/end"), ended(2, null));
+    for (const api of day.apis) assert.deepEqual((await api.get("events")).events, [ended(1, 1), ended(2, null)]);
+  });
+
+  story("a server that was away copies the match in the break, and its partner ends the event of that start", async (day) => {
+    await day.start(0, 1);
+    const [primary, standby] = await day.elected();
+    await day.pair.servers[standby].stop();
+    await day.play(1, primary);
+    await day.ask(primary, "POST", "events/1/end");
+    await day.pair.servers[primary].says(/tells latecomers/);
+    await day.start(standby);
+    assert.deepEqual(await day.ask(standby, "POST", "events/1/end"), ended(1, 1));
+    await day.expectExport(standby, 1, 1);
+    await day.ask(primary, "GET", "events/2");
+    for (const index of [primary, standby]) assert.deepEqual(await day.ask(index, "POST", "events/2/end"), ended(2, null));
+  });
+
+  story("a record in etcd that no partner has written ends nothing", async (day) => {
+    await day.start(0, 1);
+    await day.elected();
+    const etcd = async (verb, body) => (await fetch(`${day.pair.etcdUrl}/v3/kv/${verb}`, { method: "POST", body: JSON.stringify(body) })).json();
+    const key = btoa(`/mixcast/${day.show.link.slice(-64)}`);
+    const read = async () => atob((await etcd("range", { key })).kvs[0].value);
+    const changed = (await read()).replace("ended 0", "ended 1");
+    await etcd("put", { key, value: btoa(changed) });
+    await until("the primary has written it again", async () => (await read()) !== changed);
+    assert.match(await read(), /ended 0/);
+    for (const index of [0, 1]) assert.equal((await day.ask(index, "GET", "events/1")).state, "open");
+  });
+
+  story("an End that only the archive has holds, with its recording", async (day, show) => {
+    await day.startAlone();
+    const receiver = await Receiver.start(show, day.apis[0]);
+    await day.play(1, 0);
+    await day.ask(0, "POST", "events/1/end");
+    await day.pair.servers[0].stop("SIGKILL");
+    const ledger = join(show.folder, "data0", "ledger");
+    for (const name of readdirSync(ledger).filter((each) => /order|close/.test(each))) rmSync(join(ledger, name));
+    await day.startAlone();
+    assert.deepEqual(await day.ask(0, "POST", "events/1/end"), ended(1, 1));
+    assert.equal((await day.apis[0].get("events/2")).state, "open");
+    await receiver.hears("1 event.ended");
+    assert.deepEqual(receiver.messages().filter(({ type }) => type === "event.ended").map(({ data }) => data.recording), [1]);
+  });
+});
