@@ -10,7 +10,6 @@
 #include "origin/archive/retention.h"
 #include "origin/archive/rung_names.h"
 #include "origin/export/export.h"
-#include "origin/export/rung_picker.h"
 #include "origin/export/stored_takes.h"
 #include "origin/past/site_export.h"
 
@@ -97,33 +96,21 @@ Result<> print_takes(const Path& folder) {
   return print_line(table);
 }
 
-// `last_born` tells which start of the origin named the rungs.
-Result<> write_out(const StreamPlayer& whole, EventTime last_born, const ArchiveFlags& flags) {
-  std::vector<std::string> missing;
-  const bool needs_top = flags.rung.empty() && !flags.out.empty() && begins_with_a_lower_rung(whole);
-  const std::string rung = needs_top ? "r0" : flags.rung;
-  const StreamPlayer one_rung = [&](const SegmentVisitor& visit) {
-    RungPicker picker{rung, rung_names_at(flags.data, last_born), visit};
-    const Result<> played =
-        whole(std::bind_front(&RungPicker::add, &picker)).and_then([&] { return picker.finish(); });
-    if (const auto from = picker.first_outage())
-      missing = {
-          fmt::format("the rung {} has no video from {} on, though another has", rung, to_local_time(*from))};
-    return played;
-  };
-  const StreamPlayer& play = rung.empty() ? whole : one_rung;
-  const auto names = rung.empty() ? rung_names_at(flags.data, last_born) : std::vector<std::string>{};
-  return (!flags.site.empty() ? past::export_site(play, names, flags.site)
-          : flags.out.empty() ? play(print_media)
-                              : export_recording(play, flags.out, !rung.empty()))
-      .and_then([&] { return weigh("export", missing, flags); });
+Result<> write_out(const StreamPlayer& play, const ArchiveFlags& flags) {
+  if (flags.site.empty() && flags.out.empty() && flags.rung.empty()) return play(print_media);
+  const Remux::Order order{.rung = flags.rung, .namer = std::bind_front(rung_names_at, flags.data)};
+  const auto write = [](ByteView bytes) { return print(std::as_bytes(bytes)); };
+  return (!flags.site.empty() ? past::export_site(play, flags.site, order)
+          : flags.out.empty() ? export_stream(play, write, order)
+                              : export_recording(play, flags.out, order))
+      .and_then([&](const Omissions& missing) { return weigh("export", missing, flags); });
 }
 
 Result<> export_take(const ArchiveFlags& flags) {
   std::vector<StoredTake> takes = StoredTake::list(flags.data);
   const auto take = std::ranges::find(takes, flags.take, &StoredTake::name);
   if (take == takes.end()) return fail("--take: there is no take {}; 'archive takes' lists them", flags.take);
-  const Result<> written = write_out(std::bind_front(&StoredTake::play, &*take), take->last_born(), flags);
+  const Result<> written = write_out(std::bind_front(&StoredTake::play, &*take), flags);
   return written.and_then([&] {
     return weigh("export", {take->holes().begin(), take->holes().end()}, flags);
   });
@@ -135,8 +122,7 @@ Result<> export_excerpt(const ArchiveFlags& flags) {
       return recording.play(visit, flags.out.empty() && flags.site.empty() ? joiner::Stamps::kAsRead
                                                                            : joiner::Stamps::kContinued);
     };
-    const Result<> written =
-        write_out(play, recording.clips().empty() ? EventTime::max() : recording.clips().back().born, flags);
+    const Result<> written = write_out(play, flags);
     const Result<> whole = judge(recording, flags);
     return written ? whole : written;
   });

@@ -35,11 +35,16 @@ constexpr Codec kByType[] = {{0x01, kVideo, "MPEG-1"},
                              {0x0f, kAudio, "AAC", kAdts},
                              {0x11, kAudio, "AAC in LATM"},
                              {0x81, kAudio, "AC-3"},
+                             {0x82, kAudio, "DTS"},
                              {0x87, kAudio, "E-AC-3"},
                              {0x05, kOther, "private sections", kSections},
                              {0x15, kOther, "timed metadata"},
                              {0x86, kOther, "SCTE-35", kSections}};
-constexpr Codec kByDescriptor[] = {{0x6a, kAudio, "AC-3"}, {0x7a, kAudio, "E-AC-3"}};
+constexpr Codec kByDescriptor[] = {{0x6a, kAudio, "AC-3"},
+                                   {0x7a, kAudio, "E-AC-3"},
+                                   {0x7b, kAudio, "DTS"},
+                                   {0x56, kOther, "teletext"},
+                                   {0x59, kOther, "DVB subtitles"}};
 constexpr Codec kByRegistration{0, kAudio, "Opus", kOpus};
 
 ByteView after(ByteView bytes, std::size_t count) { return bytes.subspan(std::min(count, bytes.size())); }

@@ -1,12 +1,10 @@
 #include "media/silence_filler.h"
 
-#include <bitstream/mpeg/aac.h>
 #include <bitstream/mpeg/ts.h>
-
-#include <string_view>
 
 #include "media/audio_frame.h"
 #include "media/pes_writer.h"
+#include "media/silence.h"
 
 namespace mixcast {
 namespace {
@@ -16,35 +14,6 @@ constexpr std::int64_t kPatience = kTsTicksPerSecond;  // Muxers gather up to 0.
 constexpr std::int64_t kLongestFill = StreamTimeline::kMostStepAhead + kPatience;
 
 bool is_aac(const ElementaryStream& stream) { return stream.syntax() == ElementaryStream::Syntax::kAdts; }
-
-// Every channel has no scale factor bands (ISO/IEC 14496-3, 4.4.2.1).
-Bytes silent_frame(ByteView header) {
-  // The ids of the elements in each channel configuration: 0 is one channel, 1 a pair, and 3 the LFE.
-  constexpr std::array<std::string_view, 8> kElements{"1", "0", "1", "01", "010", "011", "0113", "01113"};
-  constexpr int kChannelBits = 22;
-  constexpr unsigned kEnd = 7;
-  Bytes frame{header.begin(), header.end()};
-  std::size_t used = 0;
-  const auto put = [&](unsigned value, int bits) {
-    for (; bits-- > 0; ++used) {
-      if (used % 8 == 0) frame.push_back(0);
-      frame.back() |= (value >> bits & 1) << (7 - used % 8);
-    }
-  };
-  std::array<unsigned, 4> tags{};
-  for (const char digit : kElements[adts_get_channels(header.data())]) {
-    const unsigned id = digit - '0';
-    put(id, 3);
-    put(tags[id]++, 4);
-    put(0, kChannelBits);
-    put(0, id == 1 ? 1 + kChannelBits : 0);
-  }
-  put(kEnd, 3);
-  frame[1] |= 1;  // It has no CRC.
-  adts_set_length(frame.data(), frame.size());
-  adts_set_num_blocks(frame.data(), 0);
-  return frame;
-}
 
 }  // namespace
 
@@ -104,7 +73,7 @@ void SilenceFiller::fill(int pid, std::int64_t until, Bytes& out) {
   Track& track = tracks_[pid];
   std::int64_t& pts = *track.next_pts;
   if (ticks_between(pts, until) > kLongestFill) return;
-  const Bytes frame = silent_frame(track.header);
+  const Bytes frame = silent_aac_frame(track.header);
   const std::int64_t length = read_adts_header(frame).ticks();
   for (; 2 * ticks_between(pts, until) >= length; pts += length) {
     track.added = (track.added + 1) % 16;

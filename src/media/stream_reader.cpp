@@ -44,6 +44,12 @@ std::vector<AccessUnit> StreamReader::flush() {
   return std::move(events.finished);
 }
 
+UnitEvents StreamReader::flush(int pid) {
+  UnitEvents events;
+  if (const auto track = tracks_.find(pid); track != tracks_.end()) track->second.flush({timeline_, events});
+  return events;
+}
+
 const ParameterSets* StreamReader::parameter_sets(int pid) const {
   const auto track = tracks_.find(pid);
   return track == tracks_.end() ? nullptr : &track->second.parameter_sets();

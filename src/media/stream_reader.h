@@ -35,6 +35,8 @@ class StreamReader {
   // Hands over the unfinished units, at the end or before a skip. Tables, parameter sets and the timeline
   // stay.
   [[nodiscard]] std::vector<AccessUnit> flush();
+  // The same for one track.
+  [[nodiscard]] UnitEvents flush(int pid);
 
   [[nodiscard]] const ProgramTables& tables() const { return tables_; }
   // The main program's first video track. Where the tables name none, it is the first PID that looks like

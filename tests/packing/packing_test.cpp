@@ -106,7 +106,9 @@ Result<> export_to(const Path& file, const std::vector<Segment>& segments) {
       .and_then([&] { return Recording::open(scratch / "data"); })
       .and_then([&](Recording recording) {
         return export_recording([&](const SegmentVisitor& visit) { return recording.play(visit); }, file);
-      });
+      })
+      .and_then(
+          [](const Omissions& missing) { return missing.empty() ? Result<>{} : fail("{}", missing[0]); });
 }
 
 Checksums last(const Checksums& all, std::size_t count) {

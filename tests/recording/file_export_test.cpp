@@ -8,7 +8,6 @@
 #include "media/skew.h"
 #include "origin/archive/rung_names.h"
 #include "origin/export/export.h"
-#include "origin/export/rung_picker.h"
 #include "tests/join/servers.h"
 #include "tests/join/studio.h"
 
@@ -29,10 +28,9 @@ StreamPlayer player_of(const std::vector<Segment>& segments) {
   };
 }
 
-Bytes exported(const StreamPlayer& play, const std::string& name, bool is_rung = false) {
+Bytes exported(const StreamPlayer& play, const std::string& name) {
   const Scratch scratch;
-  const Result<> written = export_recording(play, scratch / name, is_rung);
-  EXPECT_TRUE(written) << written.error();
+  EXPECT_EQ(export_recording(play, scratch / name), Omissions{});
   return contents(scratch / name);
 }
 
@@ -174,46 +172,45 @@ class RungExport : public ::testing::Test {
       std::ranges::copy(cuts_of(connection, index++ * 4s), std::back_inserter(cuts));
     segments = numbered(cuts, 0);
   }
-  StreamPlayer rung(const std::string& wish) {
-    return [=, this](const SegmentVisitor& visit) {
-      picker.emplace(wish, std::vector<std::string>{"large", "small"}, visit);
-      return player_of(segments)(std::bind_front(&RungPicker::add, &*picker)).and_then([&] {
-        return picker->finish();
-      });
-    };
-  }
-  Result<> play(const std::string& wish) {
-    return rung(wish)([](const Segment&) { return Result<>{}; });
+  Bytes rung(const std::string& wish, const std::string& name = "show.ts") {
+    const Scratch scratch;
+    const auto namer = [](EventTime) { return std::vector<std::string>{"large", "small"}; };
+    outcome = export_recording(player_of(segments), scratch / name, {.rung = wish, .namer = namer});
+    return outcome ? contents(scratch / name) : Bytes{};
   }
 
   Bytes ladder;
   std::vector<Segment> segments;
-  std::optional<RungPicker> picker;
+  Result<Omissions> outcome;
 };
 
 TEST_F(RungExport, HasThatRungsPicturesAndEveryLanguage) {
   record("-program st=0:st=1:st=3 -program st=2:st=1:st=3");
   for (const auto& [wish, video] : {std::pair{"small", "v:1"}, {"72p", "v:1"}, {"r0", "v:0"}}) {
-    const Bytes file = exported(rung(wish), "show.mp4", true);
+    const Bytes file = rung(wish, "show.mp4");
     EXPECT_EQ(frame_hashes(file, "v"), frame_hashes(ladder, video)) << wish;
     for (const char* audio : {"a:0", "a:1"})
       EXPECT_EQ(frame_hashes(file, audio), frame_hashes(ladder, audio));
-    EXPECT_FALSE(picker->first_outage());
+    EXPECT_EQ(outcome, Omissions{});
   }
   EXPECT_EQ(frame_hashes(exported(player_of(segments), "show.mp4"), "v"), frame_hashes(ladder, "v:0"));
-  EXPECT_THAT(play("huge").error(), HasSubstr("it has large (90p), small (72p)"));
+  rung("huge");
+  EXPECT_THAT(outcome.error(), HasSubstr("it has large (90p), small (72p)"));
 }
 
 TEST_F(RungExport, AProgramsOwnCopyOfTheAudioFailsNothing) {
   record("-program st=0:st=1 -program st=2:st=3");
-  EXPECT_EQ(frame_hashes(exported(rung("small"), "show.ts", true), "v"), frame_hashes(ladder, "v:1"));
+  EXPECT_EQ(frame_hashes(rung("small"), "v"), frame_hashes(ladder, "v:1"));
+  EXPECT_EQ(outcome, Omissions{});
 }
 
 TEST_F(RungExport, ARungThatStopsEarlyIsNamed) {
   record(
       "-filter:v:1 trim=duration=9 -max_interleave_delta 0 -program st=0:st=1:st=3 -program st=2:st=1:st=3");
-  ASSERT_TRUE(play("small"));
-  EXPECT_LT(std::chrono::abs(picker->first_outage().value_or(EventTime{}) - (kShowBegins + 9s)), 200ms);
+  rung("small");
+  const auto from = [](Duration time) { return HasSubstr(to_local_time(kShowBegins + time)); };
+  EXPECT_THAT(outcome.value(), ElementsAre(::testing::AnyOf(from(8800ms), from(9200ms))));
+  EXPECT_THAT(outcome.value(), ElementsAre(HasSubstr(fmt::format("for {}.00 s", kSeconds - 9))));
 }
 
 TEST_F(RungExport, ARungIsFollowedByItsSizeWhenAnotherComesBetween) {
@@ -225,15 +222,15 @@ TEST_F(RungExport, ARungIsFollowedByItsSizeWhenAnotherComesBetween) {
   const Bytes small = frame_hashes(ladder, "v:1");
   const Bytes expected = join({small, frame_hashes(three, "v:2"), small});
   for (const char* wish : {"72p", "small"}) {
-    EXPECT_TRUE(frame_hashes(exported(rung(wish), "show.ts", true), "v") == expected) << wish;
-    EXPECT_FALSE(picker->first_outage());
+    EXPECT_TRUE(frame_hashes(rung(wish), "v") == expected) << wish;
+    EXPECT_EQ(outcome, Omissions{});
   }
 
   reconnect({three, ladder});
-  EXPECT_TRUE(frame_hashes(exported(rung("80p"), "show.ts", true), "v") == frame_hashes(three, "v:1"));
-  EXPECT_TRUE(picker->first_outage());
-  ASSERT_TRUE(play("small"));
-  EXPECT_FALSE(picker->first_outage()) << "a name keeps its place if no rung has its size";
+  EXPECT_TRUE(frame_hashes(rung("80p"), "v") == frame_hashes(three, "v:1"));
+  EXPECT_THAT(outcome.value(), ElementsAre(HasSubstr("80p has no video")));
+  rung("small");
+  EXPECT_EQ(outcome, Omissions{}) << "a name keeps its place if no rung has its size";
 }
 
 TEST_F(RungExport, AFileHasOnlyTheHighestRungOfALadderInOneProgram) {
@@ -253,7 +250,8 @@ TEST_F(RungExport, AFileHasOnlyTheHighestRungOfALadderInOneProgram) {
 
 TEST_F(RungExport, AStreamOfOneVideoIsRefused) {
   segments = numbered(cuts_of(encode({})), 0);
-  EXPECT_THAT(play("large").error(), HasSubstr("no ladder"));
+  rung("large");
+  EXPECT_THAT(outcome.error(), HasSubstr("no ladder"));
 }
 
 TEST(RungNames, EachEventHasThoseOfItsOwnStart) {

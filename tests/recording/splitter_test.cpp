@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "origin/export/remux.h"
 #include "tests/support/packed_segments.h"
 
 namespace mixcast::testing {
@@ -18,12 +19,18 @@ Duration length_of_slides(int counted, Duration stamps_apart = 2s) {
                           .born = EventTime{slide * 2s},
                           .keyframe = true,
                           .media = join({tables(), picture})};
-    EXPECT_TRUE(splitter.add(segment));
+    splitter.add(segment);
   }
   splitter.finish();
   const std::vector<Splitter::Unit> units = splitter.take_units();
   const std::int64_t ticks = units.at(2).dts + units.at(2).shift - units.at(0).dts - units.at(0).shift;
   return Duration{1s} * ticks / kTsTicksPerSecond;
+}
+
+Remux plan_of(const Bytes& media) {
+  return Remux::plan([&](const SegmentVisitor& visit) { return visit({.keyframe = true, .media = media}); },
+                     {})
+      .value();
 }
 
 TEST(Splitter, SlidesKeepTheirTimeButBreaksAreClosedUp) {
@@ -36,13 +43,12 @@ TEST(Splitter, TakesTheFirstProgramAndNamesTheOthers) {
   const Scratch folder;
   put(folder / "one.ts", encode_clip("-c:v libx264 -c:a aac", 1).muxed);
   run_ffmpeg(folder, "-i one.ts -map 0 -map 0 -c copy -program st=0:st=1 -program st=2:st=3 two.ts");
-  Splitter splitter;
-  ASSERT_TRUE(splitter.add({.keyframe = true, .media = contents(folder / "two.ts")}));
+  const Remux remux = plan_of(contents(folder / "two.ts"));
 
-  ASSERT_EQ(splitter.tracks().size(), 2);
-  EXPECT_EQ(splitter.tracks().front().stamped_units, 30);
-  EXPECT_EQ(splitter.passed_over(), std::set<std::string>{"program 2"});
-  EXPECT_TRUE(splitter.left_out().empty());
+  ASSERT_EQ(remux.tracks().size(), 2);
+  EXPECT_EQ(remux.tracks().front().stamped, 30);
+  EXPECT_EQ(remux.passed_over(), std::set<std::string>{"program 2"});
+  EXPECT_TRUE(remux.holes().empty());
 }
 
 TEST(Splitter, NamesCuesAndMetadataApartFromTracksOfAnUnknownKind) {
@@ -52,11 +58,11 @@ TEST(Splitter, NamesCuesAndMetadataApartFromTracksOfAnUnknownKind) {
   const Bytes media =
       join({tables(), table_packet(kPmtPid, pmt), frame(1, true), packet(50, {0, 0xfc, 0x30, 0}),
             packet(51, {0, 0, 1, 0xbd}), packet(52, {0, 0, 1, 0xbd})});
-  Splitter splitter;
-  ASSERT_TRUE(splitter.add({.keyframe = true, .media = media}));
+  const Remux remux = plan_of(media);
 
-  EXPECT_EQ(splitter.passed_over(), (std::set<std::string>{"SCTE-35 on PID 50", "timed metadata on PID 51"}));
-  EXPECT_EQ(splitter.left_out(), std::set{52});
+  EXPECT_EQ(remux.passed_over(), (std::set<std::string>{"SCTE-35 on PID 50", "timed metadata on PID 51"}));
+  EXPECT_EQ(remux.holes(),
+            std::vector<std::string>{"PID 52 is left out, being neither known picture nor sound"});
 }
 
 }  // namespace

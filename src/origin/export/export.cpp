@@ -4,9 +4,11 @@
 #include <fmt/format.h>
 
 #include <csignal>
+#include <fstream>
 #include <sstream>
 
 #include "origin/export/draft_file.h"
+#include "origin/export/gap_filler.h"
 #include "origin/export/ts_writer.h"
 #include "platform/os/child.h"
 #include "platform/os/pipe.h"
@@ -15,7 +17,7 @@ namespace mixcast {
 namespace {
 
 using Words = std::vector<std::string>;
-using Track = Splitter::Track;
+using Track = Remux::Track;
 
 // By which another process can open it.
 std::string path_of(const Fd& file) { return fmt::format("/proc/{}/fd/{}", getpid(), file.get()); }
@@ -90,105 +92,56 @@ Words encode_anew(const Track& track, std::size_t output) {
   return words;
 }
 
-// The archive is read twice. The first time shows which tracks there are, and the small ones go to scratch
-// files if FFmpeg will need them. The second time, the picture goes straight to FFmpeg, so that an export
-// needs little more room than its result. MPEG-TS is written without FFmpeg, which cannot keep SCTE-35.
+Result<> write_all_tracks(const Remux& remux, const std::function<Result<>(ByteView)>& write) {
+  TsWriter writer{remux};
+  return remux.play([&](const Remux::Unit& unit) { return write(writer.pack(unit)); });
+}
+
+// FFmpeg finds an input's tracks in its first seconds, so each track is an input of its own. The small ones
+// go to scratch files, and then the picture goes straight to FFmpeg, so that an export needs little more room
+// than its result. MPEG-TS is written without FFmpeg, which cannot keep SCTE-35.
 class Export {
  public:
-  Export(const StreamPlayer& play, Path file, bool is_rung)
-      : play_(play), file_(std::move(file)), is_rung_(is_rung) {}
+  Export(const Remux& remux, Path file) : remux_(remux), file_(std::move(file)), omissions_(remux.holes()) {}
 
-  Result<> run() {
+  Result<Omissions> run() {
     const DraftFile draft{file_};
-    return survey()
-        .and_then([&] { return is_ts_ ? write_ts(draft.path()) : mux(draft.path()); })
-        .and_then([&] { return draft.publish(); })
-        .and_then([&]() -> Result<> {
-          if (omissions_.empty()) return {};
-          return fail("{} was written, but is not complete: {}", file_.string(), fmt::join(omissions_, "; "));
-        });
+    const Result<> written = file_.extension() == ".ts"
+                                 ? write_ts(draft.path())
+                                 : set_aside().and_then([&] { return mux(draft.path()); }).and_then([&] {
+                                     return count_packets(draft.path());
+                                   });
+    return written.and_then([&] { return draft.publish(); }).map([&] { return omissions_; });
   }
 
  private:
-  using UnitVisitor = std::function<Result<>(const Splitter::Unit&)>;
-
-  Result<> split(Splitter& splitter, const UnitVisitor& visit) const {
-    const auto pass_on = [&]() -> Result<> {
-      for (const Splitter::Unit& unit : splitter.take_units()) {
-        if (auto visited = visit(unit); !visited) return visited;
-      }
-      return {};
-    };
-    return play_([&](const Segment& segment) { return splitter.add(segment).and_then(pass_on); })
-        .map([&] { splitter.finish(); })
-        .and_then(pass_on);
-  }
-
   Result<> write(const Fd& to, ByteView bytes) const {
     if (!write_all(to.get(), bytes)) return fail_errno("cannot write {}", file_.string());
     return {};
   }
 
-  Result<> survey() {
-    const auto visit = [&](const Splitter::Unit& unit) { return is_ts_ ? Result<>{} : set_aside(unit); };
-    if (auto played = split(survey_, visit); !played) return played;
-    std::set<std::string> passed_over = survey_.passed_over();
-    for (const int pid : survey_.left_out()) {
-      if (is_rung_)
-        passed_over.insert(fmt::format("another program's track on PID {}", pid));
-      else
-        omissions_.push_back(fmt::format("PID {} is left out, being neither known picture nor sound", pid));
-    }
-    for (int track = 0; track < std::ssize(survey_.tracks()); ++track) {
-      if (!survey_.is_lower_rung(track)) continue;
-      passed_over.insert(fmt::format("the rung {}p", survey_.tracks()[track].height));
-      aside_.erase(track);
-    }
-    if (!passed_over.empty())
-      warn(
-          fmt::format("{} leaves out: {}. --rung chooses another quality, a .ts file keeps cues and "
-                      "metadata, and an export without --out has all of the stream",
-                      file_.string(), fmt::join(passed_over, ", ")));
-    if (const auto& broken = survey_.broken_sound(); !broken.empty())
-      warn(fmt::format("sound that was cut short is left out, first at {} ({} in all)",
-                       to_local_time(broken[0]), broken.size()));
-    if (picture_track() < std::ssize(survey_.tracks()) && survey_.tracks()[picture_track()].stamped_units > 0)
-      return {};
-    return fail("there is no video to export{}",
-                is_rung_ ? "; leave out --out to get that rung on stdout" : "");
-  }
-
-  [[nodiscard]] int picture_track() const {
-    return static_cast<int>(std::ranges::find_if(survey_.tracks(), &Track::is_picture) -
-                            survey_.tracks().begin());
-  }
-
-  Result<> set_aside(const Splitter::Unit& unit) {
-    if (survey_.tracks()[unit.track].is_picture()) return {};
-    if (!aside_.contains(unit.track)) {
+  Result<> set_aside() {
+    std::vector<TsWriter> writers;
+    for (std::size_t track = 1; track < remux_.tracks().size(); ++track) {
       auto file = scratch_file_beside(file_);
       if (!file) return fail("{}", file.error());
-      aside_.try_emplace(unit.track, std::move(*file), TsWriter{survey_, unit.track});
+      aside_.push_back(std::move(*file));
+      writers.emplace_back(remux_, std::vector{track});
     }
-    auto& [file, writer] = aside_.at(unit.track);
-    return write(file, writer.pack(unit));
-  }
-
-  // All tracks but the lower rungs, or `only` one.
-  Result<> write_again(const Fd& to, std::optional<int> only) const {
-    Splitter splitter{is_ts_};
-    TsWriter writer{survey_, only};
-    return split(splitter, [&](const Splitter::Unit& unit) -> Result<> {
-      if (unit.track >= std::ssize(survey_.tracks())) return fail("the archive changed during the export");
-      const bool is_wanted = only ? unit.track == only : !survey_.is_lower_rung(unit.track);
-      return is_wanted ? write(to, writer.pack(unit)) : Result<>{};
-    });
+    if (aside_.empty()) return {};
+    GapFiller filler{remux_, GapFiller::Ends::kOpen, [&](const Remux::Unit& unit) {
+                       frames_[unit.track] += unit.stamped || !unit.group ? 1 : 0;
+                       return unit.track == 0
+                                  ? Result<>{}
+                                  : write(aside_[unit.track - 1], writers[unit.track - 1].pack(unit));
+                     }};
+    return remux_.play(std::bind_front(&GapFiller::add, &filler));
   }
 
   Result<> write_ts(const Path& draft) const {
     const Fd file{::open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666)};
     if (!file) return fail_errno("cannot write {}", file_.string());
-    return write_again(file, std::nullopt);
+    return write_all_tracks(remux_, [&](ByteView bytes) { return write(file, bytes); });
   }
 
   Result<> mux(const Path& draft) {
@@ -202,23 +155,30 @@ class Export {
     if (!ffmpeg)
       return fail("{}; install FFmpeg, or leave out --out to get MPEG-TS on stdout", ffmpeg.error());
     picture.reading = {};
-    // What goes wrong here shows in FFmpeg's count of frames.
-    std::ignore = write_again(std::exchange(picture.writing, {}), picture_track());
-    const bool ok = ffmpeg->wait().ok();
-    return check_log(ok, text_of(*log));
+    TsWriter writer{remux_, {0}};
+    Result<> played =
+        remux_.play([&](const Remux::Unit& unit) { return write(picture.writing, writer.pack(unit)); });
+    picture.writing = {};
+    const bool exited_well = ffmpeg->wait().ok();
+    const Complaints complaints{text_of(*log)};
+    if (!exited_well || complaints.tell_of_io_error())
+      return fail("FFmpeg could not write {}: {}", file_.string(), complaints.reason());
+    // Sound that is encoded anew has other frames, so no count shows what it has lost.
+    if (encodes_ && !complaints.own.empty()) omissions_.push_back("FFmpeg says: " + complaints.own.front());
+    return played;
   }
 
   Words command(const Path& draft) {
-    Words inputs{"ffmpeg", "-nostdin", "-loglevel", "level+error", "-progress", "pipe:1", "-stats_period",
-                 "3600",   "-copyts",  "-f",        "mpegts",      "-i",        "pipe:0"};
+    Words inputs{"ffmpeg", "-nostdin", "-loglevel", "level+error", "-copyts", "-f", "mpegts", "-i", "pipe:0"};
     Words outputs{"-map", "0", "-c", "copy", "-avoid_negative_ts", "make_zero"};
-    for (std::size_t input = 0; const auto& [index, aside] : aside_) {
-      const Track& track = survey_.tracks()[index];
-      inputs.insert(inputs.end(), {"-f", "mpegts", "-i", "file:" + path_of(aside.first)});
-      outputs.insert(outputs.end(), {"-map", std::to_string(++input)});
+    for (std::size_t input = 1; input <= aside_.size(); ++input) {
+      const Track& track = remux_.tracks()[input];
+      inputs.insert(inputs.end(), {"-f", "mpegts", "-i", "file:" + path_of(aside_[input - 1])});
+      outputs.insert(outputs.end(), {"-map", std::to_string(input)});
       const auto why = why_encoded_anew(track, file_);
       if (!why) continue;
       inform(*why + ", so it is encoded anew");
+      encodes_ = true;
       std::ranges::copy(encode_anew(track, input), std::back_inserter(outputs));
     }
     // With its index first, the file plays from a web host before all of it has come.
@@ -228,38 +188,79 @@ class Export {
     return inputs;
   }
 
-  Result<> check_log(bool exited_well, const std::string& log) {
-    const Complaints complaints{log};
-    if (!exited_well || complaints.tell_of_io_error())
-      return fail("FFmpeg could not write {}: {}", file_.string(), complaints.reason());
-    if (!complaints.own.empty()) omissions_.push_back("FFmpeg says: " + complaints.own.front());
-    const auto count = log.rfind("frame=");
-    const std::int64_t written = count == std::string::npos ? 0 : std::strtoll(&log[count + 6], nullptr, 10);
-    const std::int64_t frames = survey_.tracks()[picture_track()].stamped_units;
-    if (written < frames)
-      omissions_.push_back(fmt::format("FFmpeg left out {} of {} frames", frames - written, frames));
+  // What FFmpeg says of its work differs from version to version, so the file is read back.
+  Result<> count_packets(const Path& draft) {
+    const auto list = scratch_file_beside(file_);
+    if (!list) return fail("{}", list.error());
+    auto ffmpeg =
+        Child::start({.words = {"ffmpeg", "-nostdin", "-loglevel", "fatal", "-i", "file:" + draft.string(),
+                                "-map", "0", "-c", "copy", "-copyinkf", "-f", "framecrc", "pipe:1"},
+                      .output = list->get()});
+    if (!ffmpeg || !ffmpeg->wait().ok()) return fail("FFmpeg could not read back {}", file_.string());
+    std::map<std::size_t, std::int64_t> packets;
+    std::ifstream lines{path_of(*list)};
+    for (std::string line; std::getline(lines, line);) {
+      if (!line.starts_with('#')) ++packets[std::strtoul(line.c_str(), nullptr, 10)];
+    }
+    for (std::size_t index = 0; index < remux_.tracks().size(); ++index) {
+      const Track& track = remux_.tracks()[index];
+      const std::int64_t frames = std::max(track.stamped, frames_[index]);
+      if (packets[index] >= (why_encoded_anew(track, file_) ? 1 : frames)) continue;
+      omissions_.push_back(fmt::format("FFmpeg left out {} of {} frames of track {} ({})",
+                                       frames - packets[index], frames, index + 1, track.stream.codec()));
+    }
     return {};
   }
 
-  const StreamPlayer& play_;
+  const Remux& remux_;
   Path file_;
-  bool is_rung_;
-  bool is_ts_ = file_.extension() == ".ts";
-  Splitter survey_{is_ts_};
-  std::map<int, std::pair<Fd, TsWriter>> aside_;  // By track.
-  std::vector<std::string> omissions_;
+  std::vector<Fd> aside_;                       // For each track but the first.
+  std::map<std::size_t, std::int64_t> frames_;  // By track, with the silent ones.
+  bool encodes_ = false;
+  Omissions omissions_;
 };
 
 }  // namespace
 
-Result<> export_recording(const StreamPlayer& play, const Path& file, bool is_rung) {
+Result<Remux> plan_export(const StreamPlayer& play, const Path& target, const Remux::Order& order) {
+  Result<Remux> remux = Remux::plan(play, order);
+  if (!remux) return remux;
+  if (!remux->tracks().front().is_video())
+    return fail("there is no video to export; that rung goes only to stdout");
+  for (const Track& track : remux->tracks()) {
+    if (track.codec_change)
+      return fail("{}, and {} cannot hold both. Export each part with --event, or --from and --to",
+                  *track.codec_change, target.string());
+  }
+  if (!remux->passed_over().empty())
+    warn(
+        fmt::format("{} leaves out: {}. --rung chooses another quality, a .ts file keeps cues and "
+                    "metadata, and an export without --out has all of the stream",
+                    target.string(), fmt::join(remux->passed_over(), ", ")));
+  std::ranges::for_each(remux->warnings(), warn);
+  return remux;
+}
+
+Result<Omissions> export_recording(const StreamPlayer& play, const Path& file, Remux::Order order) {
   if (std::error_code ignored; std::filesystem::exists(file, ignored))
     return fail("{} exists already", file.string());
   if (std::ranges::count(std::array{".mp4", ".mkv", ".mov", ".ts"}, file.extension().string()) == 0)
     return fail("--out: the name must end in .mp4, .mkv, .mov or .ts");
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
-  return Export{play, file, is_rung}.run();
+  order.keeps_data = file.extension() == ".ts";
+  return plan_export(play, file, order).and_then([&](const Remux& remux) {
+    return Export{remux, file}.run();
+  });
+}
+
+Result<Omissions> export_stream(const StreamPlayer& play, const std::function<Result<>(ByteView)>& write,
+                                Remux::Order order) {
+  order.keeps_data = true;
+  return Remux::plan(play, order).and_then([&](const Remux& remux) {
+    std::ranges::for_each(remux.warnings(), warn);
+    return write_all_tracks(remux, write).map([&] { return remux.holes(); });
+  });
 }
 
 }  // namespace mixcast

@@ -2,7 +2,7 @@
 
 #include <bitstream/mpeg/psi/pmt.h>
 
-#include "media/pes_writer.h"
+#include "media/silence.h"
 #include "origin/export/excerpt.h"
 
 namespace mixcast {
@@ -10,31 +10,48 @@ namespace {
 
 using Kind = ElementaryStream::Kind;
 
-constexpr std::size_t kMaxBeforeTables = 16 << 20;
+constexpr std::int64_t kShortestGap = kTsTicksPerSecond / 10;
 
 // Tracks of one family stand in for each other when the encoder changes.
 std::pair<Kind, int> family_of(const ElementaryStream& stream) {
   return {stream.kind(), stream.kind() == Kind::kOther ? stream.type : 0};
 }
 
-// Empty if it is undetermined. A video's counts for nothing.
+// Empty if it is undetermined.
 std::string language_of(const ElementaryStream& stream) {
   std::string language = stream.language();
   for (char& letter : language) letter |= 0x20;
-  return stream.kind() == Kind::kVideo || language == "und" ? "" : language;
+  return language == "und" ? "" : language;
 }
 
 bool have_one_language(const ElementaryStream& one, const ElementaryStream& other) {
   return !language_of(one).empty() && language_of(one) == language_of(other);
 }
 
+bool both_lack_language(const ElementaryStream& one, const ElementaryStream& other) {
+  return language_of(one).empty() && language_of(other).empty();
+}
+
 bool either_lacks_language(const ElementaryStream& one, const ElementaryStream& other) {
   return language_of(one).empty() || language_of(other).empty();
 }
 
-std::uint8_t usual_pes_stream(Kind kind) {
-  if (kind == Kind::kOther) return PesPacket::kPrivateStream;
-  return kind == Kind::kVideo ? PesPacket::kVideoStream : PesPacket::kAudioStream;
+// The main program's sound and data. Another program may have copies of its own, so it adds only the
+// languages and the kinds that are new.
+std::vector<ElementaryStream> sound_and_data(const ProgramTables& tables) {
+  std::vector<ElementaryStream> streams = tables.streams();
+  for (const ProgramMap& program : tables.programs()) {
+    const std::size_t known = streams.size();
+    for (const ElementaryStream& stream : program.streams) {
+      const auto is_like = [&](const ElementaryStream& each) {
+        return each.pid == stream.pid ||
+               (family_of(each) == family_of(stream) && language_of(each) == language_of(stream));
+      };
+      if (std::ranges::none_of(std::span{streams}.first(known), is_like)) streams.push_back(stream);
+    }
+  }
+  std::erase_if(streams, [](const ElementaryStream& each) { return each.kind() == Kind::kVideo; });
+  return streams;
 }
 
 // The profile, sampling rate and channels.
@@ -42,84 +59,70 @@ int aac_format(ByteView adts) { return (adts[2] & 0xfd) << 8 | (adts[3] & 0xc0);
 
 }  // namespace
 
-Result<> Splitter::add(const Segment& segment) {
-  begun_ = begun_ || segment.keyframe;  // Pruning leaves frames that nothing can decode.
-  if (!begun_) return {};
-  born_ = segment.born;
-  if (segment.id != std::exchange(last_id_, segment.id) + 1) {
-    for (Track& track : tracks_) track.unbroken_since.reset();
-  }
-  if (reader_.packets() > 0) return read(segment.media);
-  // Tables that come on a timer may follow the first keyframe.
-  first_tables_.observe(segment.media);
-  before_tables_.insert(before_tables_.end(), segment.media.begin(), segment.media.end());
-  if (first_tables_.tables().streams().empty() && before_tables_.size() < kMaxBeforeTables) return {};
-  return read(first_tables_.lacked_by({})).and_then([&] { return read(std::exchange(before_tables_, {})); });
+std::string name_codec_change(const ElementaryStream& from, const ElementaryStream& to, EventTime born) {
+  return fmt::format("the encoder changed from {} to {} at {}", from.codec(), to.codec(),
+                     to_local_time(born));
+}
+
+Splitter Splitter::again() const {
+  Splitter splitter;
+  splitter.known_delays_ = timeline_.delays();
+  return splitter;
+}
+
+void Splitter::add(const Segment& segment) {
+  queue_.add(segment);
+  while (auto entry = queue_.poll()) take({std::move(*entry)});
 }
 
 void Splitter::finish() {
-  for (AccessUnit& unit : reader_.flush()) write(std::move(unit));
+  queue_.finish();
+  while (auto entry = queue_.poll()) take({std::move(*entry)});
   write_data();
-}
-
-bool Splitter::is_lower_rung(int track) const {
-  const Track& video = tracks_[track];
-  const auto top = std::ranges::find_if(tracks_, &Track::is_picture);
-  return top != tracks_.end() && video.stream.type == top->stream.type && 0 < video.height &&
-         video.height < top->height;
-}
-
-Result<> Splitter::read(ByteView media) {
-  for (const TsPacket packet : ts_packets(media)) {
-    PacketReading& reading = reader_.add(packet);
-    if (const auto found = track_of_pid_.find(packet.pid()); found == track_of_pid_.end()) {
-      note_unassigned(packet, reading.track);
-    } else {
-      Track& track = tracks_[found->second];
-      if (reading.follows_gap) track.unbroken_since.reset();
-      if (reading.spoils_pes && reading.kind == Kind::kAudio) broken_sound_.push_back(born_);
-      if (!reading.is_video) track.pes_stream = packet.pes_stream().value_or(track.pes_stream);
-    }
-    awaits_picture_ = awaits_picture_ || reading.is_table;
-    for (const AccessUnit& picture : reading.begun) begun_pictures_[picture.pid].push_back(place(picture));
-    for (AccessUnit& unit : reading.finished) write(std::move(unit));
-    if (!awaits_picture_) write_data();
-    if (!reading.tables_changed) continue;
-    if (auto assigned = assign_tracks(); !assigned) return assigned;
+  if (!known_delays_.empty()) return;
+  for (PictureGroup& group : groups_) {
+    for (std::int64_t& time : group.times) time += timeline_.delays()[group.part];
+    std::ranges::sort(group.times);
   }
-  return {};
+  for (Track& track : tracks_) {
+    for (auto& [count, onset] : track.onsets) onset.time += timeline_.delays()[onset.part];
+  }
 }
 
-Result<> Splitter::assign_tracks() {
-  if (reader_.tables().streams().empty()) return {};  // A new PAT has come, and its PMT will.
+void Splitter::take(Unit unit) {
+  if (std::exchange(tables_, unit.tables) != unit.tables) assign_tracks();
+  if (const auto video = video_of_pid_.find(unit.pid); video != video_of_pid_.end())
+    return add_picture(std::move(unit), video->second);
+  const auto found = track_of_pid_.find(unit.pid);
+  if (found == track_of_pid_.end()) return;
+  unit.track = found->second;
+  if (unit.stream().kind() == Kind::kAudio) return add_sound(std::move(unit));
+  if (!waiting_data_.emplace_back(std::move(unit)).follows_tables) write_data();
+}
+
+void Splitter::assign_tracks() {
+  video_of_pid_.clear();
+  for (const ElementaryStream& video : tables_->videos())
+    video_of_pid_.emplace(video.pid, video_of_pid_.size());
+  const std::vector<ElementaryStream> streams = sound_and_data(*tables_);
   track_of_pid_.clear();
-  match_tracks(have_one_language);
-  match_tracks(either_lacks_language);
-  for (const ElementaryStream& stream : reader_.tables().streams()) {
-    if (stream.kind() == Kind::kOther && !keeps_data_) continue;
-    const auto [assigned, is_new] = track_of_pid_.try_emplace(stream.pid, static_cast<int>(tracks_.size()));
-    if (is_new) {
-      const auto ordinal = std::ranges::count(tracks_, family_of(stream),
-                                              [](const Track& each) { return family_of(each.stream); });
-      tracks_.push_back({stream, static_cast<int>(ordinal), usual_pes_stream(stream.kind())});
-    }
-    const Track& track = tracks_[assigned->second];
-    if (const Bytes& pmt = reader_.tables().main().section; stream.kind() == Kind::kOther)
+  for (const auto fits : {have_one_language, both_lack_language, either_lacks_language})
+    match_tracks(streams, fits);
+  for (const ElementaryStream& stream : streams) {
+    const auto [assigned, is_new] = track_of_pid_.try_emplace(stream.pid, tracks_.size());
+    if (is_new) tracks_.push_back({stream});
+    Track& track = tracks_[assigned->second];
+    if (language_of(track.stream).empty() && track.stream.codec() == stream.codec()) track.stream = stream;
+    if (const Bytes& pmt = tables_->main().section; stream.kind() == Kind::kOther)
       program_descriptors_.assign(&pmt[PMT_HEADER_SIZE],
                                   &pmt[PMT_HEADER_SIZE + pmt_get_desclength(pmt.data())]);
-    if (track.stream.codec() != stream.codec()) {
-      return fail(
-          "the encoder changed from {} to {} at {}, and one file cannot hold both. Export each part with "
-          "--event, or --from and --to",
-          track.stream.codec(), stream.codec(), to_local_time(born_));
-    }
   }
-  return {};
 }
 
-void Splitter::match_tracks(bool (*fits)(const ElementaryStream&, const ElementaryStream&)) {
-  for (const ElementaryStream& stream : reader_.tables().streams()) {
-    for (int index = 0; index < std::ssize(tracks_); ++index) {
+void Splitter::match_tracks(std::span<const ElementaryStream> streams,
+                            bool (*fits)(const ElementaryStream&, const ElementaryStream&)) {
+  for (const ElementaryStream& stream : streams) {
+    for (std::size_t index = 0; index < tracks_.size(); ++index) {
       const ElementaryStream& known = tracks_[index].stream;
       const auto has_it = [&](const auto& assigned) { return assigned.second == index; };
       if (family_of(known) == family_of(stream) && fits(known, stream) &&
@@ -129,62 +132,77 @@ void Splitter::match_tracks(bool (*fits)(const ElementaryStream&, const Elementa
   }
 }
 
-void Splitter::note_unassigned(const TsPacket& packet, const ElementaryStream* stream) {
-  if (!packet.starts_unit()) return;
-  const auto lists_it = [&](const ProgramMap& program) {
-    return std::ranges::count(program.streams, packet.pid(), &ElementaryStream::pid) > 0;
-  };
-  if (stream != nullptr && !lists_it(reader_.tables().main())) {
-    passed_over_.insert(
-        fmt::format("program {}", std::ranges::find_if(reader_.tables().programs(), lists_it)->number));
-  } else if (stream != nullptr && stream->is_known()) {
-    passed_over_.insert(fmt::format("{} on PID {}", stream->codec(), packet.pid()));
-  } else if (packet.pes_stream()) {
-    left_out_.insert(packet.pid());
-  }
+// Returns false for what comes before a track's first timestamp, which is only the end of something.
+bool Splitter::place(Unit& unit, int lane) {
+  if (!unit.stamped && !unit.keyframe && !begun_lanes_.contains(lane)) return false;
+  begun_lanes_.insert(lane);
+  Timeline& timeline = unit.is_foreign ? foreign_timelines_[unit.pid] : timeline_;
+  unit.shift = timeline.place(lane, unit.dts, unit.pts, unit.pause);
+  unit.part = timeline_.delays().size() - 1;
+  unit.shift += (unit.part < known_delays_.size() ? known_delays_[unit.part] : 0) - timeline_.delays().back();
+  return true;
 }
 
-std::optional<Splitter::Place> Splitter::place(const AccessUnit& unit) {
-  const auto found = track_of_pid_.find(unit.pid);
-  if (found == track_of_pid_.end()) return std::nullopt;
-  Track& track = tracks_[found->second];
-  // Before a track's first timestamp there is only the end of something.
-  if (!unit.stamped && track.stamped_units == 0 && !unit.keyframe && !track.unbroken_since)
-    return std::nullopt;
-  track.stamped_units += unit.stamped ? 1 : 0;
-  const Duration pause =
-      std::max<Duration>(born_ - std::exchange(track.unbroken_since, born_).value_or(born_), 0s);
-  const std::int64_t shift =
-      timeline_.place(found->second, unit.dts, unit.pts, pause / 1ms * kTsTicksPerSecond / 1000);
-  if (track.is_picture()) {
-    picture_shift_ = shift;
-    awaits_picture_ = false;
+void Splitter::add_picture(Unit unit, std::size_t video) {
+  if (!place(unit, -1 - static_cast<int>(video))) return;
+  const auto [latest, is_first] = group_of_pid_.try_emplace(unit.pid);
+  std::size_t& index = latest->second;
+  const std::int64_t time = unit.dts + unit.shift;
+  if (is_first || unit.keyframe || groups_[index].tables != tables_ || groups_[index].part != unit.part ||
+      time > groups_[index].times.back() + kTsTicksPerSecond) {
+    groups_.push_back({tables_, video, unit.part, unit.keyframe, unit.height, unit.born, count_});
+    if (!is_first) groups_.back().previous = index;
+    index = groups_.size() - 1;
   }
-  return Place{found->second, shift};
+  PictureGroup& group = groups_[index];
+  group.last_unit = count_;
+  group.stamped += unit.stamped ? 1 : 0;
+  group.times.push_back(time + ticks_between(unit.dts, unit.pts));
+  unit.group = index;
+  if (!unit.is_foreign) {
+    picture_shift_ = unit.shift;
+    write_data();
+  }
+  write(std::move(unit));
 }
 
-void Splitter::write(AccessUnit unit) {
-  const auto found = track_of_pid_.find(unit.pid);
-  if (found != track_of_pid_.end() && tracks_[found->second].stream.kind() == Kind::kOther)
-    return waiting_data_.push_back({std::move(unit), found->second});
-  auto& begun = begun_pictures_[unit.pid];
-  const std::optional<Place> at = begun.empty() ? place(unit) : begun.front();
-  if (!begun.empty()) begun.pop_front();
-  if (!at) return;
-  Track& track = tracks_[at->track];
+void Splitter::add_sound(Unit unit) {
   // FFmpeg gives up at the first sound that is not whole.
-  if (unit.damaged && track.stream.kind() == Kind::kAudio) return;
-  if (track.stream.syntax() == ElementaryStream::Syntax::kAdts && unit.bytes.size() > 3)
+  if (!place(unit, static_cast<int>(unit.track)) || unit.damaged) return;
+  Track& track = tracks_[unit.track];
+  const ElementaryStream& stream = unit.stream();
+  if (stream.syntax() == ElementaryStream::Syntax::kAdts && unit.bytes.size() > 3)
     track.aac_formats.insert(aac_format(unit.bytes));
-  if (const ParameterSets* sets = unit.keyframe ? reader_.parameter_sets(unit.pid) : nullptr;
-      sets != nullptr && sets->format())
-    track.height = std::max<int>(track.height, sets->format()->height);
-  units_.push_back({std::move(unit), at->track, at->shift});
+  if (!track.codec_change && stream.codec() != track.stream.codec()) {
+    // RTMP's tables may announce AAC before the first frame tells otherwise.
+    if (track.units > 0) track.codec_change = name_codec_change(track.stream, stream, unit.born);
+    if (track.units == 0) track.stream = stream;
+  }
+  if (track.units == 0) track.first_unit = unit.bytes;
+  unit.duration = length_of_sound(stream, unit);
+  const std::int64_t time = unit.dts + unit.shift;
+  if (track.units == 0 || time > track.end + kShortestGap || track.onsets.rbegin()->second.part != unit.part)
+    track.onsets[track.units] = {unit.part, time};
+  track.end = time + unit.duration;
+  write(std::move(unit));
 }
 
 void Splitter::write_data() {
-  for (Unit& unit : std::exchange(waiting_data_, {}))
-    units_.emplace_back(std::move(unit)).shift = picture_shift_;
+  for (Unit& unit : std::exchange(waiting_data_, {})) {
+    unit.shift = picture_shift_;
+    write(std::move(unit));
+  }
+}
+
+void Splitter::write(Unit unit) {
+  if (!unit.group) {
+    Track& track = tracks_[unit.track];
+    ++track.units;
+    track.of_main_program |= unit.is_of_main_program();
+    track.pes_stream = unit.pes_stream;
+  }
+  ++count_;
+  units_.push_back(std::move(unit));
 }
 
 }  // namespace mixcast

@@ -1,98 +1,105 @@
 #pragma once
 
-#include <deque>
-#include <set>
-
-#include "base/segment.h"
-#include "media/latest_tables.h"
-#include "media/stream_reader.h"
 #include "origin/export/timeline.h"
+#include "origin/export/unit_queue.h"
 
 namespace mixcast {
 
-// Splits archived MPEG-TS into the access units of the main program's tracks, on one unbroken timeline.
+// Pictures of one video track, from a keyframe, a break, a pause or new tables to the next of those.
+struct PictureGroup {
+  std::shared_ptr<const ProgramTables> tables;
+  std::size_t video = 0;  // Among the tables' videos.
+  std::size_t part = 0;   // Of the timeline.
+  bool has_keyframe = false;
+  int height = 0;
+  EventTime born;
+  std::int64_t first_unit = 0;  // Both count the units of all tracks.
+  std::int64_t last_unit = 0;
+  std::optional<std::size_t> previous;  // The group before it on its PID.
+  std::int64_t stamped = 0;             // So many of its pictures have timestamps of their own.
+  std::vector<std::int64_t> times;      // When each is shown, on the timeline.
+};
+
+// Splits archived MPEG-TS into the access units of all its tracks, on one unbroken timeline, and keeps the
+// account of what it has found.
 //
-// A track is "the first video" or "the French audio", whichever PID each encoder gave it. Audio without a
-// language goes by its order. FFmpeg picks its streams by PID in the first seconds of an input, so it needs
-// this to see a backup encoder, or sound that begins late.
+// A track of sound or data is "the French audio", whichever PID each encoder gave it. Audio without a
+// language goes by its order. Pictures are only grouped, and rungs.h tells whose they are.
 class Splitter {
  public:
   struct Track {
-    ElementaryStream stream;  // As it first came.
-    int ordinal = 0;          // Among those of its kind, or among the data tracks of its type.
+    ElementaryStream stream;  // As it first came, or first came with a language.
     std::uint8_t pes_stream = 0;
-    std::int64_t stamped_units = 0;
+    bool of_main_program = false;
+    std::int64_t units = 0;
     std::set<int> aac_formats;                // A file can describe only one.
-    std::optional<EventTime> unbroken_since;  // The birth of its last unit, if nothing is missing since.
-    int height = 0;                           // Of its largest picture.
-
-    [[nodiscard]] bool is_picture() const {
-      return stream.kind() == ElementaryStream::Kind::kVideo && ordinal == 0;
-    }
+    std::optional<std::string> codec_change;  // The first, in the organizer's words.
+    // Of sound: its first unit, and by their count the first and each that follows a gap.
+    Bytes first_unit;
+    struct Onset {
+      std::size_t part = 0;
+      std::int64_t time = 0;
+    };
+    std::map<std::int64_t, Onset> onsets;
+    std::int64_t end = 0;
   };
-  struct Unit : AccessUnit {
-    int track = 0;
+  struct Unit : UnitQueue::Entry {
+    std::optional<std::size_t> group;  // Of a picture.
+    std::size_t track = 0;             // Of any other.
+    std::size_t part = 0;
     std::int64_t shift = 0;  // From its timestamps to the timeline.
   };
 
-  // Only MPEG-TS can hold the tracks that are neither video nor audio, such as SCTE-35 and timed ID3.
-  explicit Splitter(bool keeps_data = false) : keeps_data_(keeps_data) {}
+  Splitter() = default;
+  // For the same stream again. Only such a splitter's units have their final shifts.
+  [[nodiscard]] Splitter again() const;
 
-  // Fails where a track changes its codec, since no file can follow that.
-  Result<> add(const Segment& segment);
+  void add(const Segment& segment);
   // After the last segment.
   void finish();
 
   [[nodiscard]] std::vector<Unit> take_units() { return std::exchange(units_, {}); }
   [[nodiscard]] const std::vector<Track>& tracks() const { return tracks_; }
-  // After finish(): whether it is a smaller video beside the first, which files leave out.
-  [[nodiscard]] bool is_lower_rung(int track) const;
+  [[nodiscard]] const std::vector<PictureGroup>& groups() const { return groups_; }
+  [[nodiscard]] std::int64_t count() const { return count_; }
   // They announce the data tracks.
   [[nodiscard]] const Bytes& program_descriptors() const { return program_descriptors_; }
-  // The PIDs that carried something of an unknown kind, which may have been picture or sound.
-  [[nodiscard]] const std::set<int>& left_out() const { return left_out_; }
-  // In the organizer's words: the other programs, cues and metadata that came.
-  [[nodiscard]] const std::set<std::string>& passed_over() const { return passed_over_; }
-  // When sound came that had been cut short, and is left out.
-  [[nodiscard]] const std::vector<EventTime>& broken_sound() const { return broken_sound_; }
+  [[nodiscard]] const UnitQueue& input() const { return queue_; }
 
  private:
-  struct Place {
-    int track = 0;
-    std::int64_t shift = 0;
-  };
-
-  Result<> read(ByteView media);
-  Result<> assign_tracks();
+  void assign_tracks();
   // Gives each stream that has no track yet the first free one that fits.
-  void match_tracks(bool (*fits)(const ElementaryStream&, const ElementaryStream&));
-  void note_unassigned(const TsPacket& packet, const ElementaryStream* stream);
-  [[nodiscard]] std::optional<Place> place(const AccessUnit& unit);
-  void write(AccessUnit unit);
+  void match_tracks(std::span<const ElementaryStream> streams,
+                    bool (*fits)(const ElementaryStream&, const ElementaryStream&));
+  void take(Unit unit);
+  [[nodiscard]] bool place(Unit& unit, int lane);
+  void add_picture(Unit unit, std::size_t video);
+  void add_sound(Unit unit);
   void write_data();
+  void write(Unit unit);
 
-  bool keeps_data_;
-  StreamReader reader_;
-  std::map<int, int> track_of_pid_;
+  UnitQueue queue_;
+  std::shared_ptr<const ProgramTables> tables_;
+  std::map<int, std::size_t> track_of_pid_;
+  std::map<int, std::size_t> video_of_pid_;
+  std::map<int, std::size_t> group_of_pid_;
   std::vector<Track> tracks_;
+  std::vector<PictureGroup> groups_;
   std::vector<Unit> units_;
+  std::int64_t count_ = 0;
   Bytes program_descriptors_;
   Timeline timeline_;
+  std::map<int, Timeline> foreign_timelines_;  // By PID.
+  std::set<int> begun_lanes_;
+  std::vector<std::int64_t> known_delays_;
   // Data comes too seldom to show a break, so it moves with the pictures. After tables, which may be a new
   // encoder's, it waits for the next picture.
   std::int64_t picture_shift_ = 0;
-  bool awaits_picture_ = true;
   std::vector<Unit> waiting_data_;
-  // By PID. A picture is placed when it begins, since it may be finished only after the next encoder's start.
-  std::map<int, std::deque<std::optional<Place>>> begun_pictures_;
-  std::set<int> left_out_;
-  std::set<std::string> passed_over_;
-  SegmentId last_id_ = 0;
-  std::vector<EventTime> broken_sound_;
-  EventTime born_;  // Of the latest segment.
-  bool begun_ = false;
-  LatestTables first_tables_;
-  Bytes before_tables_;
 };
+
+// In the organizer's words.
+[[nodiscard]] std::string name_codec_change(const ElementaryStream& from, const ElementaryStream& to,
+                                            EventTime born);
 
 }  // namespace mixcast

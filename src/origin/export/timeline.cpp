@@ -42,7 +42,9 @@ std::int64_t Timeline::place(int track_number, std::int64_t dts, std::int64_t pt
     placed = end_;
     track.apart = 0;
     ++part_;
+    delays_.push_back(0);
   } else if (follows) {
+    delay_part(std::max<std::int64_t>(track.end - placed, 0));
     placed = std::max(placed, track.end);
   } else if (step > 0 && step <= kLongestStep + pause) {
     track.step = std::min(step, kLongestStep);
@@ -50,10 +52,20 @@ std::int64_t Timeline::place(int track_number, std::int64_t dts, std::int64_t pt
   shift_ = placed - dts - track.apart;
   track.placed = placed;
   track.part = part_;
-  track.end =
-      std::max(track.end, placed + std::clamp<std::int64_t>(unwrap(pts - dts), 0, kLongestStep) + track.step);
+  track.end = std::max(
+      track.end, placed + std::clamp<std::int64_t>(unwrap(pts - dts), 0, kLongestStep + pause) + track.step);
   end_ = std::max(end_, track.end);
   return placed - dts;
+}
+
+void Timeline::delay_part(std::int64_t ticks) {
+  delays_.back() += ticks;
+  for (auto& [number, track] : tracks_) {
+    if (track.part != part_) continue;
+    track.placed += ticks;
+    track.end += ticks;
+    end_ = std::max(end_, track.end);
+  }
 }
 
 }  // namespace mixcast

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <vector>
 
 namespace mixcast {
 
@@ -18,6 +19,10 @@ class Timeline {
   // input had nothing for this track, as between slides: a step of that length is no leap.
   [[nodiscard]] std::int64_t place(int track, std::int64_t dts, std::int64_t pts, std::int64_t pause = 0);
 
+  // A *part* lasts from one break to the next. For each so far: by how much its later tracks have moved the
+  // shift. Packets that were placed before such a move belong that much later.
+  [[nodiscard]] const std::vector<std::int64_t>& delays() const { return delays_; }
+
  private:
   struct Track {
     std::int64_t dts = 0;     // Its latest, as it came.
@@ -28,7 +33,10 @@ class Timeline {
     int part = -1;  // The latest in which it had a packet.
   };
 
+  void delay_part(std::int64_t ticks);
+
   std::map<int, Track> tracks_;
+  std::vector<std::int64_t> delays_{0};
   std::int64_t shift_ = 0;
   std::int64_t end_ = 90'000;  // Of all tracks. It leaves room for one that begins before the first.
   int part_ = 0;

@@ -3,6 +3,8 @@
 #include <bitstream/mpeg/psi/psi.h>
 #include <bitstream/mpeg/ts.h>
 
+#include <numeric>
+
 #include "media/pes_writer.h"
 #include "media/restamp.h"
 
@@ -30,58 +32,73 @@ void append_pid_and_descriptors(Bytes& to, int pid, ByteView descriptors) {
   append(to, descriptors);
 }
 
-Bytes section_of(std::uint8_t table, ByteView body) {
-  constexpr std::array<std::uint8_t, 5> kFirstVersion{0, 1, 0xc1, 0, 0};
+Bytes section_of(std::uint8_t table, int version, ByteView body) {
+  const std::array<std::uint8_t, 5> head{0, 1, static_cast<std::uint8_t>(0xc1 | version % 32 << 1), 0, 0};
   Bytes section{table};
-  append_u16(section, 0xb000 | (kFirstVersion.size() + body.size() + PSI_CRC_SIZE));
-  append(section, kFirstVersion);
+  append_u16(section, 0xb000 | (head.size() + body.size() + PSI_CRC_SIZE));
+  append(section, head);
   append(section, body);
   section.resize(section.size() + PSI_CRC_SIZE);
   psi_set_crc(section.data());
   return section;
 }
 
-}  // namespace
-
-TsWriter::TsWriter(const Splitter& survey, std::optional<int> only) : survey_(survey) {
-  Bytes programs{0, 1};
-  append_u16(programs, 0xe000 | kPmtPid);
-  pat_ = section_of(0, programs);
-
-  Bytes map;
-  append_pid_and_descriptors(map, kClockPid, only ? ByteView{} : survey.program_descriptors());
-  for (int index = 0; index < std::ssize(survey.tracks()); ++index) {
-    if (only ? index != only : survey.is_lower_rung(index)) continue;
-    const ElementaryStream& stream = survey.tracks()[index].stream;
-    map.push_back(static_cast<std::uint8_t>(stream.type));
-    append_pid_and_descriptors(map, kFirstTrackPid + index, stream.descriptors);
-  }
-  pmt_ = section_of(2, map);
+std::vector<std::size_t> all_tracks(const Remux& remux) {
+  std::vector<std::size_t> tracks(remux.tracks().size());
+  std::iota(tracks.begin(), tracks.end(), 0);
+  return tracks;
 }
 
-Bytes TsWriter::pack(const Splitter::Unit& unit) {
-  const Splitter::Track& track = survey_.tracks()[unit.track];
-  const int pid = kFirstTrackPid + unit.track;
+}  // namespace
+
+TsWriter::TsWriter(const Remux& remux, std::vector<std::size_t> tracks)
+    : remux_(remux), tracks_(std::move(tracks)) {
+  for (const std::size_t track : tracks_) streams_.push_back(remux.tracks()[track].stream);
+}
+
+TsWriter::TsWriter(const Remux& remux) : TsWriter(remux, all_tracks(remux)) {}
+
+Bytes TsWriter::pack(const Remux::Unit& unit) {
+  const auto place = static_cast<int>(std::ranges::find(tracks_, unit.track) - tracks_.begin());
+  if (place == std::ssize(tracks_)) return {};
+  const Remux::Track& track = remux_.tracks()[unit.track];
+  const int pid = kFirstTrackPid + place;
   const std::int64_t shift = unit.shift + kBufferTime;
+  const bool changes = track.codec_change && unit.tables && unit.stream().codec() != streams_[place].codec();
+  if (changes) {
+    streams_[place] = unit.stream();
+    ++version_;
+  }
   Bytes out;
-  if (counters_.empty() || (track.is_picture() && unit.keyframe)) add_tables(out);
-  if (track.is_picture()) add_clock(out, unit.dts + unit.shift);
+  if (counters_.empty() || changes || (place == 0 && unit.keyframe)) add_tables(out);
+  if (place == 0) add_clock(out, unit.dts + unit.shift);
   if (track.stream.syntax() == ElementaryStream::Syntax::kSections) {
     Bytes section = unit.bytes;
     shift_cue(section, shift);
     append(out, section_packets(pid, section, counters_[pid]));
     return out;
   }
-  PesPacket pes{track.pes_stream, {.flagged = unit.keyframe}, unit.bytes};
-  if (unit.stamped || track.stream.kind() == ElementaryStream::Kind::kAudio)
-    pes.label.stamps = {unit.pts + shift, unit.dts + shift};
+  PesPacket pes{
+      track.is_video() ? PesPacket::kVideoStream : track.pes_stream, {.flagged = unit.keyframe}, unit.bytes};
+  if (unit.stamped || track.is_audio()) pes.label.stamps = {unit.pts + shift, unit.dts + shift};
   append_pes(out, pid, counters_[pid], pes);
   return out;
 }
 
 void TsWriter::add_tables(Bytes& out) {
-  append(out, section_packets(kPatPid, pat_, counters_[kPatPid]));
-  append(out, section_packets(kPmtPid, pmt_, counters_[kPmtPid]));
+  Bytes programs{0, 1};
+  append_u16(programs, 0xe000 | kPmtPid);
+  append(out, section_packets(kPatPid, section_of(0, 0, programs), counters_[kPatPid]));
+
+  const bool has_data =
+      std::ranges::count(streams_, ElementaryStream::Kind::kOther, &ElementaryStream::kind) > 0;
+  Bytes map;
+  append_pid_and_descriptors(map, kClockPid, has_data ? remux_.program_descriptors() : ByteView{});
+  for (int pid = kFirstTrackPid; const ElementaryStream& stream : streams_) {
+    map.push_back(static_cast<std::uint8_t>(stream.type));
+    append_pid_and_descriptors(map, pid++, stream.descriptors);
+  }
+  append(out, section_packets(kPmtPid, section_of(2, version_, map), counters_[kPmtPid]));
 }
 
 void TsWriter::add_clock(Bytes& out, std::int64_t time) {

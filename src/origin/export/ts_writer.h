@@ -1,27 +1,30 @@
 #pragma once
 
-#include "origin/export/splitter.h"
+#include "origin/export/remux.h"
 
 namespace mixcast {
 
-// Packs a Splitter's units as MPEG-TS of one program, with its tables and its clock (PCR).
+// Packs units as MPEG-TS of one program, with its tables and its clock (PCR).
 class TsWriter {
  public:
-  // `survey` has read the whole stream, so that the first tables already list every track.
-  // With `only`, the program has that one track.
-  explicit TsWriter(const Splitter& survey, std::optional<int> only = std::nullopt);
+  // The program has those of the tracks, and the first one's units move its clock.
+  TsWriter(const Remux& remux, std::vector<std::size_t> tracks);
+  // With all.
+  explicit TsWriter(const Remux& remux);
 
-  [[nodiscard]] Bytes pack(const Splitter::Unit& unit);
+  // Empty for a unit of another track.
+  [[nodiscard]] Bytes pack(const Remux::Unit& unit);
 
  private:
   void add_tables(Bytes& out);
   void add_clock(Bytes& out, std::int64_t time);
 
-  const Splitter& survey_;
-  Bytes pat_;
-  Bytes pmt_;
-  std::map<int, int> counters_;        // By PID.
-  std::optional<std::int64_t> clock_;  // The latest PCR, in ticks.
+  const Remux& remux_;
+  std::vector<std::size_t> tracks_;
+  std::vector<ElementaryStream> streams_;  // Of those.
+  int version_ = 0;                        // Of the PMT.
+  std::map<int, int> counters_;            // By PID.
+  std::optional<std::int64_t> clock_;      // The latest PCR, in ticks.
 };
 
 }  // namespace mixcast

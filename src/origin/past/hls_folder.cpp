@@ -3,7 +3,7 @@
 #include <fcntl.h>
 
 #include "base/crypto/crypto.h"
-#include "origin/export/excerpt.h"
+#include "media/chunker.h"
 #include "platform/os/pipe.h"
 
 namespace mixcast::past {
@@ -12,6 +12,16 @@ namespace {
 // One that was broken off is little more than its keyframe.
 double bitrate_of(const HlsChunk& chunk) {
   return static_cast<double>(chunk.media->size()) / to_seconds(std::max<Duration>(chunk.length, 1s));
+}
+
+constexpr std::int64_t kShortestChunk = kTsTicksPerSecond * 4 / 10;
+
+std::vector<std::size_t> tracks_beside(const Remux& remux, std::size_t video) {
+  std::vector tracks{video};
+  for (std::size_t track = 0; track < remux.tracks().size(); ++track) {
+    if (!remux.tracks()[track].is_video()) tracks.push_back(track);
+  }
+  return tracks;
 }
 
 }  // namespace
@@ -24,23 +34,43 @@ Result<> write_new_file(const Path& path, std::string_view bytes) {
   return {};
 }
 
-Result<> HlsFolder::add(Segment segment) {
-  segment.id = ++count_;  // A recording's numbers jump where nothing is missing.
-  segment.chunk = chunker_.mark(segment);
-  hls_.add(segment);
-  return segment.chunk ? write_finished_chunk() : Result<>{};
+HlsFolder::HlsFolder(Path folder, const Remux& remux, std::size_t video)
+    : folder_(std::move(folder)), remux_(remux), writer_(remux, tracks_beside(remux, video)) {}
+
+Result<> HlsFolder::add_picture(const Remux::Unit& picture) {
+  const std::int64_t shown = picture.dts + picture.shift + ticks_between(picture.dts, picture.pts);
+  if (begin_) append_waiting(picture.dts + picture.shift);
+  if (begin_ && picture.keyframe && shown - *begin_ >= kShortestChunk) {
+    if (auto written = write_chunk(shown); !written) return written;
+  }
+  begin_ = begin_.value_or(shown);
+  end_ = std::max(end_, shown + picture.duration);
+  append(picture);
+  return {};
+}
+
+void HlsFolder::append(const Remux::Unit& unit) {
+  const Bytes packets = writer_.pack(unit);
+  open_.media->append(packets.begin(), packets.end());
+}
+
+void HlsFolder::append_waiting(std::int64_t until) {
+  for (auto& [track, units] : waiting_) {
+    const bool is_audio = remux_.tracks()[track].is_audio();
+    for (; !units.empty() && (!is_audio || units[0].dts + units[0].shift < until); units.pop_front())
+      append(units[0]);
+  }
 }
 
 Result<> HlsFolder::finish() {
-  hls_.end();
-  return write_finished_chunk().and_then(
-      [&] { return write_new_file(folder_ / kHlsPlaylistName, playlist()); });
+  append_waiting(INT64_MAX);
+  return write_chunk(end_).and_then([&] { return write_new_file(folder_ / kHlsPlaylistName, playlist()); });
 }
 
-Result<> HlsFolder::write_finished_chunk() {
-  const std::vector<HlsChunk> listed = hls_.listed();
-  if (listed.empty() || (!chunks_.empty() && chunks_.back().name == listed.back().name)) return {};
-  const HlsChunk& chunk = listed.back();
+Result<> HlsFolder::write_chunk(std::int64_t end) {
+  HlsChunk chunk = std::exchange(open_, {});
+  chunk.name = fmt::format("{}.ts", chunks_.size() + 1);
+  chunk.length = Duration{1s} * (end - *std::exchange(begin_, std::nullopt)) / kTsTicksPerSecond;
   if (!peak_ || bitrate_of(chunk) > bitrate_of(*peak_)) peak_ = chunk;
   bytes_ += std::ssize(*chunk.media);
   length_ += chunk.length;
@@ -56,10 +86,7 @@ std::optional<HlsVariant> HlsFolder::variant() const {
 std::string HlsFolder::playlist() const {
   std::string entries;
   Duration longest{};
-  for (std::size_t i = 0; i < chunks_.size(); ++i) {
-    const HlsChunk& chunk = chunks_[i];
-    if (i > 0 && (chunk.follows_skip || chunk.mark.discontinuities != chunks_[i - 1].mark.discontinuities))
-      entries += "#EXT-X-DISCONTINUITY\n";
+  for (const HlsChunk& chunk : chunks_) {
     entries += fmt::format("#EXTINF:{:.3f},\n{}\n", to_seconds(chunk.length), chunk.name);
     longest = std::max(longest, chunk.length);
   }
@@ -69,22 +96,15 @@ std::string HlsFolder::playlist() const {
 }
 
 Result<> HlsFolder::split_into(const std::vector<int>& pids) const {
-  Duration offset{};
   for (const HlsChunk& chunk : chunks_) {
     const auto bytes = read_file(folder_ / chunk.name, SIZE_MAX);
     if (!bytes) return fail("{}", bytes.error());
     for (const std::string whole{bytes->begin(), bytes->end()}; const int pid : pids) {
       const std::string track = only_track(whole, pid);
-      if (track.empty())
-        return fail(
-            "--site: the encoder's tracks are others at {} than later or before, which HLS with several "
-            "audio tracks cannot follow; export the parts with --from and --to",
-            to_offset(offset));
       if (auto written = write_new_file(folder_ / std::to_string(pid) / chunk.name, track); !written)
         return written;
     }
     ::unlink((folder_ / chunk.name).c_str());
-    offset += chunk.length;
   }
   ::unlink((folder_ / kHlsPlaylistName).c_str());
   for (const int pid : pids) {

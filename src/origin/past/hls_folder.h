@@ -1,20 +1,20 @@
 #pragma once
 
-#include "edge/http/hls.h"
 #include "edge/http/hls_master.h"
-#include "media/chunker.h"
+#include "origin/export/ts_writer.h"
 #include "platform/os/system.h"
 
 namespace mixcast::past {
 
 Result<> write_new_file(const Path& path, std::string_view bytes);
 
-// Writes one rung as the HLS chunks that a relay would have served, and a playlist that lists them all.
+// Writes one rung as HLS chunks that each have every track, and a playlist that lists them all.
 class HlsFolder {
  public:
-  explicit HlsFolder(Path folder) : folder_(std::move(folder)) {}
+  HlsFolder(Path folder, const Remux& remux, std::size_t video);
 
-  Result<> add(Segment segment);
+  Result<> add_picture(const Remux::Unit& picture);
+  void add_sound_or_data(const Remux::Unit& unit) { waiting_[unit.track].push_back(unit); }
   Result<> finish();
   // After finish(). Nothing if there is no chunk.
   [[nodiscard]] std::optional<HlsVariant> variant() const;
@@ -22,13 +22,18 @@ class HlsFolder {
   Result<> split_into(const std::vector<int>& pids) const;
 
  private:
-  Result<> write_finished_chunk();
+  void append(const Remux::Unit& unit);
+  void append_waiting(std::int64_t until);
+  Result<> write_chunk(std::int64_t end);
   [[nodiscard]] std::string playlist() const;
 
   Path folder_;
-  Chunker chunker_;
-  Hls hls_;
-  SegmentId count_ = 0;
+  const Remux& remux_;
+  TsWriter writer_;
+  std::map<std::size_t, std::deque<Remux::Unit>> waiting_;  // By track.
+  HlsChunk open_;
+  std::optional<std::int64_t> begin_;  // Of its pictures, on the timeline.
+  std::int64_t end_ = 0;
   std::vector<HlsChunk> chunks_;  // Without their media.
   std::optional<HlsChunk> peak_;  // The one with the highest bitrate.
   std::int64_t bytes_ = 0;

@@ -4,8 +4,8 @@
 
 #include <regex>
 
+#include "origin/export/gap_filler.h"
 #include "origin/past/hls_folder.h"
-#include "origin/past/rung_slicer.h"
 #include "platform/http/assets.h"
 
 namespace mixcast::past {
@@ -20,52 +20,26 @@ std::vector<int> tracks_named(const std::string& master, const std::string& rung
   return pids;
 }
 
-// The archive is read twice, since a rung that begins late has to be listed from the start.
 class SiteExport {
  public:
-  SiteExport(const StreamPlayer& play, const std::vector<std::string>& rung_names, const Path& folder)
-      : play_(play), rung_names_(rung_names), folder_(folder) {}
+  SiteExport(const Remux& remux, const Path& folder) : remux_(remux), folder_(folder) {
+    for (const Remux::Track& track : remux.tracks()) {
+      if (track.is_video())
+        rungs_.emplace_back(track.rung, HlsFolder{folder / track.rung, remux, rungs_.size()});
+    }
+  }
 
   Result<> run() {
-    return find_rungs()
-        .and_then([&] { return play_([&](const Segment& segment) { return add(segment); }); })
-        .and_then([&] { return write_batch(); })
+    GapFiller filler{remux_, GapFiller::Ends::kFilled, std::bind_front(&SiteExport::add, this)};
+    return remux_.play(std::bind_front(&GapFiller::add, &filler))
         .and_then([&] { return write_playlists(); })
         .and_then([&] { return write_page(); });
   }
 
  private:
-  Result<> find_rungs() {
-    LadderSplitter survey{rung_names_};
-    const auto visit = [&, count = SegmentId{0}](Segment segment) mutable {
-      const Instant now{segment.born.time_since_epoch()};
-      segment.id = ++count;
-      survey.add(now, std::move(segment));
-      while (survey.poll(now)) continue;
-      return Result<>{};
-    };
-    return play_(visit).map([&] {
-      for (const RungInfo& rung : rungs_on_offer(survey.ladder())) {
-        if (!is_audio(rung)) rungs_.emplace_back(rung.name, HlsFolder{folder_ / rung.name});
-      }
-    });
-  }
-
-  Result<> add(const Segment& segment) {
-    const bool is_full = !batch_.empty() && segment.keyframe &&
-                         std::chrono::abs(segment.born - batch_.front().born) >= kLeadIn;
-    Result<> written = is_full ? write_batch() : Result<>{};
-    batch_.emplace_back(segment).id = ++count_;  // Two clips may be of one segment.
-    return written;
-  }
-
-  Result<> write_batch() {
-    const RungSlicer slicer{rung_names_, std::exchange(lead_in_, batch_), std::exchange(batch_, {})};
-    for (auto& [name, rung] : rungs_) {
-      for (Segment& version : slicer.versions_of(name)) {
-        if (auto added = rung.add(std::move(version)); !added) return added;
-      }
-    }
+  Result<> add(const Remux::Unit& unit) {
+    if (unit.group) return rungs_[unit.track].second.add_picture(unit);
+    for (auto& [name, rung] : rungs_) rung.add_sound_or_data(unit);
     return {};
   }
 
@@ -96,25 +70,24 @@ class SiteExport {
     return {};
   }
 
-  const StreamPlayer& play_;
-  const std::vector<std::string>& rung_names_;
+  const Remux& remux_;
   const Path& folder_;
   std::deque<std::pair<std::string, HlsFolder>> rungs_;
-  std::vector<Segment> lead_in_;
-  std::vector<Segment> batch_;
-  SegmentId count_ = 0;
 };
 
 }  // namespace
 
-Result<> export_site(const StreamPlayer& play, const std::vector<std::string>& rung_names,
-                     const Path& folder) {
+Result<Omissions> export_site(const StreamPlayer& play, const Path& folder, Remux::Order order) {
   namespace fs = std::filesystem;
   std::error_code error;
   fs::create_directories(folder, error);
   if (error) return fail("--site: cannot make {}: {}", folder.string(), error.message());
   if (!fs::is_empty(folder, error)) return fail("--site: {} is not empty", folder.string());
-  return SiteExport{play, rung_names, folder}.run().or_else([&](const std::string&) {
+  order.every_rung = order.keeps_data = true;
+  const auto write = [&](const Remux& remux) {
+    return SiteExport{remux, folder}.run().map([&] { return remux.holes(); });
+  };
+  return plan_export(play, folder, order).and_then(write).or_else([&](const std::string&) {
     for (const fs::directory_entry& written : fs::directory_iterator{folder, error})
       fs::remove_all(written, error);
   });

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "media/silence.h"
+#include "origin/export/remux.h"
+
+namespace mixcast {
+
+// Browsers play a track's frames of sound back to back, whatever their timestamps. So this puts silent frames
+// into each gap, and the sound behind it stays with its picture.
+class GapFiller {
+ public:
+  enum class Ends {
+    kOpen,
+    kFilled,  // Each track lasts as long as the pictures, since HLS players wait for every track.
+  };
+
+  GapFiller(const Remux& remux, Ends ends, Remux::Visitor visit);
+
+  Result<> add(const Remux::Unit& unit);
+
+ private:
+  struct Sound {
+    std::optional<Silence> silence;
+    std::int64_t units = 0;
+    std::optional<std::int64_t> last;  // When the latest frame begins, on the timeline.
+    std::int64_t end = 0;
+    bool is_silent = false;
+    std::int64_t ahead = 0;  // So early it plays after gaps that were too short to fill.
+  };
+
+  Result<> follow_picture(const Remux::Unit& picture);
+  Result<> fill_before(const Remux::Unit& unit, Sound& sound);
+  Result<> write_silence(std::size_t track, std::int64_t time);
+
+  const Remux& remux_;
+  Ends ends_;
+  Remux::Visitor visit_;
+  std::map<std::size_t, Sound> sounds_;  // By track.
+};
+
+}  // namespace mixcast

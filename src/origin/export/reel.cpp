@@ -1,0 +1,105 @@
+#include "origin/export/reel.h"
+
+namespace mixcast {
+namespace {
+
+// A muxer interleaves the rungs, so a break in all of them does not cut each at the same picture.
+constexpr Duration kFewFrames = 250ms;
+constexpr Duration kTranscodersStart = 2s + kFewFrames;
+constexpr std::ptrdiff_t kNeighbors = 16;
+
+struct Shown {
+  std::int64_t time = 0;
+  const PictureGroup* group = nullptr;
+};
+
+// How long a picture lasts around that one. It is one of the longer steps, since a rung with fewer frames a
+// second than its source takes them unevenly.
+std::int64_t step_around(std::span<const Shown> shown, std::ptrdiff_t at) {
+  std::vector<std::int64_t> steps{0};
+  for (auto i = std::max<std::ptrdiff_t>(at - kNeighbors, 1);
+       i < std::min(at + kNeighbors, std::ssize(shown)); ++i) {
+    if (i != at) steps.push_back(shown[i].time - shown[i - 1].time);
+  }
+  std::ranges::sort(steps, std::greater{});
+  return steps[steps.size() / 10];
+}
+
+}  // namespace
+
+Reel::Reel(std::span<const PictureGroup> groups, const Lineups& lineups,
+           const std::function<bool(const Lineups::Role&)>& is_own)
+    : groups_(groups), lineups_(lineups) {
+  for (std::size_t group = 0; group < groups.size(); ++group) {
+    if (is_own(lineups.roles[group]) && decodes(group)) chosen_.insert(group);
+  }
+}
+
+// An export begins at a keyframe, even in a codec whose keyframes do not show.
+bool Reel::decodes(std::size_t group) const {
+  const std::optional<std::size_t>& previous = groups_[group].previous;
+  return groups_[group].has_keyframe || (previous && chosen_.contains(*previous)) ||
+         lineups_.all[lineups_.roles[group].lineup].rungs.size() == 1;
+}
+
+std::vector<Reel::Lack> Reel::lacks() const {
+  std::vector<Shown> own;
+  for (const std::size_t group : chosen_) {
+    for (const std::int64_t time : groups_[group].times) own.push_back({time, &groups_[group]});
+  }
+  std::ranges::sort(own, {}, &Shown::time);
+  // By the own picture that follows them.
+  std::map<std::ptrdiff_t, std::vector<Shown>> others;
+  std::vector<std::int64_t> steps(own.size() + 1, -1);
+  for (std::size_t group = 0; group < groups_.size(); ++group) {
+    if (!lineups_.roles[group].place || chosen_.contains(group)) continue;
+    for (const std::int64_t time : groups_[group].times) {
+      const std::ptrdiff_t next = std::ranges::lower_bound(own, time, {}, &Shown::time) - own.begin();
+      if (next < std::ssize(own) && own[next].time == time) continue;
+      if (steps[next] < 0) steps[next] = step_around(own, next);
+      const bool is_gap =
+          next == 0 || next == std::ssize(own) || 2 * (own[next].time - own[next - 1].time) > 3 * steps[next];
+      if (is_gap && (next == 0 || 10 * (time - own[next - 1].time) > 9 * steps[next]))
+        others[next].push_back({time, &groups_[group]});
+    }
+  }
+  std::vector<Lack> lacks;
+  for (auto& [next, shown] : others) {
+    std::ranges::sort(shown, {}, &Shown::time);
+    // A pause in all rungs does not count.
+    const std::int64_t step = steps[next] > 0 ? steps[next] : kTsTicksPerSecond;
+    std::int64_t ticks = next < std::ssize(own) ? std::min(step, own[next].time - shown.back().time) : step;
+    for (std::size_t i = 1; i < shown.size(); ++i) ticks += std::min(step, shown[i].time - shown[i - 1].time);
+    const Duration length = Duration{1s} * ticks / kTsTicksPerSecond;
+    const bool at_edge =
+        next == 0 || next == std::ssize(own) || own[next - 1].group->part != own[next].group->part;
+    const bool is_transcoded =
+        lineups_.all[lineups_.roles[shown[0].group - groups_.data()].lineup].is_transcoded;
+    lacks.push_back(
+        {shown[0].group->born, length, length > (at_edge && is_transcoded ? kTranscodersStart : kFewFrames)});
+  }
+  return lacks;
+}
+
+void Reel::add_stand_ins(std::size_t place) {
+  std::multimap<std::size_t, std::size_t> by_preference;
+  for (std::size_t group = 0; group < groups_.size(); ++group) {
+    if (const auto other = lineups_.roles[group].place; other && !chosen_.contains(group))
+      by_preference.emplace(*other >= place ? *other : SIZE_MAX - *other, group);
+  }
+  for (const auto& [preference, group] : by_preference) {
+    if (decodes(group) && has_room_for(group)) chosen_.insert(group);
+  }
+}
+
+bool Reel::has_room_for(std::size_t group) const {
+  const auto precedes = [&](std::size_t one, std::size_t other) {
+    return groups_[one].last_unit < groups_[other].first_unit &&
+           groups_[one].times.back() < groups_[other].times.front();
+  };
+  const auto next = chosen_.lower_bound(group);
+  return (next == chosen_.end() || precedes(group, *next)) &&
+         (next == chosen_.begin() || precedes(*std::prev(next), group));
+}
+
+}  // namespace mixcast

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "origin/export/rung_choice.h"
+
+namespace mixcast {
+
+// The groups of pictures that make up one video track of an export.
+class Reel {
+ public:
+  // A time in which another rung has pictures, and this one has none.
+  struct Lack {
+    EventTime from;
+    Duration length{};
+    bool is_hole = false;  // It is more than a few frames, or than a transcoder takes to start and stop.
+  };
+
+  Reel(std::span<const PictureGroup> groups, const Lineups& lineups,
+       const std::function<bool(const Lineups::Role&)>& is_own);
+
+  // Of its own pictures, by their timestamps.
+  [[nodiscard]] std::vector<Lack> lacks() const;
+  // Where it has no video, the next lower rung than that place stands in, or else the next higher.
+  void add_stand_ins(std::size_t place);
+
+  [[nodiscard]] const std::set<std::size_t>& chosen() const { return chosen_; }
+
+ private:
+  [[nodiscard]] bool decodes(std::size_t group) const;
+  [[nodiscard]] bool has_room_for(std::size_t group) const;
+
+  std::span<const PictureGroup> groups_;
+  const Lineups& lineups_;
+  std::set<std::size_t> chosen_;
+};
+
+}  // namespace mixcast
