@@ -23,10 +23,10 @@ async function exportTo(show, file, ...flags) {
   return `${await program.exited} ${program.err}`;
 }
 
-async function timesOf(show, file, stream) {
-  const probe = show.run("ffprobe", ["-v", "error", "-select_streams", stream, "-show_entries", "packet=pts_time", "-of", "json", file]);
+async function timesOf(show, file, stream, field = "pts_time") {
+  const probe = show.run("ffprobe", ["-v", "error", "-select_streams", stream, "-show_entries", `packet=${field}`, "-of", "json", file]);
   await probe.exited;
-  return JSON.parse(probe.out).packets.map((packet) => Number(packet.pts_time)).sort((a, b) => a - b);
+  return JSON.parse(probe.out).packets.map((packet) => Number(packet[field])).sort((a, b) => a - b);
 }
 
 const filesOf = (show) => readdirSync(show.folder).filter((name) => !/^(data|\d\.ts)$/.test(name));
@@ -40,10 +40,14 @@ test("a mute start, then sound, then a backup encoder with other PIDs", () =>
       const all = await show.decode(file);
       assert.equal(all.video.length, 18 * 30);
       assert.deepEqual(all.video.slice(12 * 30), [...second.video, ...third.video]);
-      assert.equal(all.audio.length, second.audio.length + third.audio.length);
+      // A silent frame has 4 bytes. With those, the sound lasts as long as its timestamps say.
+      const sizes = await timesOf(show, file, "a", "size");
+      assert.equal(all.audio.length, sizes.length);
+      assert.equal(sizes.filter((size) => size > 4).length, (await Promise.all(["1.ts", "2.ts"].map((clip) => timesOf(show, clip, "a", "size")))).flat().filter((size) => size > 4 + 7).length);
       const [picture, sound] = [await timesOf(show, file, "v"), await timesOf(show, file, "a")];
       assert.ok(picture.at(-1) < 18.6, `the picture ends at ${picture.at(-1)} s`);
       assert.ok(Math.abs(sound[0] - picture[12 * 30]) < 0.05, `sound at ${sound[0]} s, its picture at ${picture[12 * 30]} s`);
+      assert.ok(Math.abs(sound.at(-1) - sound[0] - ((sound.length - 1) * 1024) / 48000) < 0.045);
       assert.ok(Math.abs(sound.at(-1) - picture.at(-1)) < 0.05);
     }
     assert.equal(await exportTo(show, "last.mp4", "--event", "last"), "0 ");

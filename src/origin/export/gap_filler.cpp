@@ -46,6 +46,7 @@ Result<> GapFiller::follow_picture(const Remux::Unit& picture) {
 
 Result<> GapFiller::fill_before(const Remux::Unit& unit, Sound& sound) {
   const std::int64_t time = unit.dts + unit.shift;
+  if (auto silence = silence_like(unit.stream(), unit.bytes)) sound.silence = std::move(silence);
   if (sound.last && sound.silence) {
     const std::int64_t frame = sound.silence->ticks;
     if (const std::int64_t gap = time - sound.end; 2 * std::abs(gap) >= frame)
@@ -60,7 +61,6 @@ Result<> GapFiller::fill_before(const Remux::Unit& unit, Sound& sound) {
         return written;
     }
   }
-  if (auto silence = silence_like(unit.stream(), unit.bytes)) sound.silence = std::move(silence);
   ++sound.units;
   sound.last = time;
   sound.end = time + unit.duration;

@@ -132,19 +132,24 @@ void Remux::name_other_videos(const Lineups& lineups) {
 void Remux::choose_sound_and_data(const Lineups& lineups, const Order& order) {
   for (std::size_t index = 0; index < survey_.tracks().size(); ++index) {
     const Track track{survey_.tracks()[index], "", survey_.tracks()[index].units};
-    if (track.units == 0 || (!track.of_main_program && !lineups.has_ladder())) continue;
+    if ((track.is_audio() && track.units == 0) || (!track.of_main_program && !lineups.has_ladder())) continue;
     if (track.is_audio() || order.keeps_data) {
       tracks_of_surveyed_.emplace(index, tracks_.size());
       tracks_.push_back(track);
     } else if (track.stream.is_known()) {
       passed_over_.insert(fmt::format("{} on PID {}", track.stream.codec(), track.stream.pid));
-    } else {
+    } else if (track.units > 0 || survey_.input().carried_pes(track.stream.pid)) {
       holes_.push_back(
           fmt::format("PID {} is left out, being neither known picture nor sound", track.stream.pid));
     }
   }
-  for (const int pid : survey_.input().unlisted())
-    holes_.push_back(fmt::format("PID {} is left out where no table lists it", pid));
+  for (const int pid : survey_.input().unlisted()) {
+    if (order.rung.empty() || survey_.input().carried_pes(pid)) {
+      holes_.push_back(fmt::format("PID {} is left out where no table lists it", pid));
+    } else {
+      passed_over_.insert(fmt::format("PID {}, which is in no program", pid));
+    }
+  }
   if (const auto& broken = survey_.input().broken_sound(); !broken.empty())
     warnings_.push_back(fmt::format("sound that was cut short is left out, first at {} ({} in all)",
                                     to_local_time(broken[0]), broken.size()));

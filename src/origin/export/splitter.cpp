@@ -54,10 +54,9 @@ std::vector<ElementaryStream> sound_and_data(const ProgramTables& tables) {
   return streams;
 }
 
-// The profile, sampling rate and channels.
-int aac_format(ByteView adts) { return (adts[2] & 0xfd) << 8 | (adts[3] & 0xc0); }
-
 }  // namespace
+
+int aac_format(ByteView adts) { return (adts[2] & 0xfd) << 8 | (adts[3] & 0xc0); }
 
 std::string name_codec_change(const ElementaryStream& from, const ElementaryStream& to, EventTime born) {
   return fmt::format("the encoder changed from {} to {} at {}", from.codec(), to.codec(),

@@ -98,6 +98,8 @@ class Splitter {
   std::vector<Unit> waiting_data_;
 };
 
+// The profile, sampling rate and channels.
+[[nodiscard]] int aac_format(ByteView adts);
 // In the organizer's words.
 [[nodiscard]] std::string name_codec_change(const ElementaryStream& from, const ElementaryStream& to,
                                             EventTime born);

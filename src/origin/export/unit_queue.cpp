@@ -7,6 +7,7 @@ using Kind = ElementaryStream::Kind;
 
 constexpr std::size_t kHeldUnits = 2048;
 constexpr std::size_t kMostSegmentsBeforeTables = 1000;
+constexpr Duration kLatestTables = 2s;
 // A source holds a picture back until it has the next, or many for its lookahead. So a still can show in
 // births this far from where it does in timestamps.
 constexpr std::size_t kNeighbors = 64;
@@ -41,12 +42,13 @@ void UnitQueue::finish() {
     UnitEvents events = reader_.flush(pid);
     take(events);
   }
+  give_up_unlisted(EventTime::max());
   finished_ = true;
 }
 
 void UnitQueue::read_first_segments() {
   if (before_tables_.empty()) return;
-  read({.media = first_tables_.lacked_by({})});
+  read(Segment{.media = first_tables_.lacked_by({})});
   for (const Segment& segment : std::exchange(before_tables_, {})) read(segment);
 }
 
@@ -55,22 +57,44 @@ void UnitQueue::read(const Segment& segment) {
   if (segment.id != std::exchange(last_id_, segment.id) + 1) {
     for (auto& [pid, track] : tracks_) track.unbroken = false;
   }
-  for (const TsPacket packet : ts_packets(segment.media)) {
-    PacketReading& reading = reader_.add(packet);
-    if (tables_->find(packet.pid()) != nullptr) {
-      Track& track = tracks_[packet.pid()];
-      track.unbroken &= !reading.follows_gap;
-      track.pes_stream = packet.pes_stream().value_or(track.pes_stream);
-      if (reading.spoils_pes && reading.kind == Kind::kAudio) broken_sound_.push_back(born_);
-    } else if (packet.pes_stream()) {
-      unlisted_.insert(packet.pid());
-    }
-    follows_tables_ |= reading.is_table;
-    take(reading);
-    // After a new PAT, its PMT will come.
-    if (reading.tables_changed && !reader_.tables().streams().empty())
-      tables_ = std::make_shared<ProgramTables>(reader_.tables());
+  for (const TsPacket packet : ts_packets(segment.media)) read(packet);
+  give_up_unlisted(born_ - kLatestTables);
+}
+
+void UnitQueue::read(const TsPacket& packet) {
+  const int pid = packet.pid();
+  const bool is_listed = reader_.tables().find(pid) != nullptr;
+  if (!is_listed && !reader_.tables().is_table(packet) && (packet.pes_stream() || early_.contains(pid))) {
+    Bytes& held = early_.try_emplace(pid, Segment{.born = born_}).first->second.media;
+    held.insert(held.end(), packet.bytes().begin(), packet.bytes().end());
+    return;
   }
+  PacketReading& reading = reader_.add(packet);
+  if (is_listed) {
+    Track& track = tracks_[pid];
+    track.unbroken &= !reading.follows_gap;
+    track.pes_stream = packet.pes_stream().value_or(track.pes_stream);
+    if (reading.spoils_pes && reading.kind == Kind::kAudio) broken_sound_.push_back(born_);
+  }
+  follows_tables_ |= reading.is_table;
+  take(reading);
+  if (!reading.tables_changed) return;
+  tables_ = std::make_shared<ProgramTables>(reader_.tables());
+  for (auto each = early_.begin(); each != early_.end();) {
+    const bool has_come = tables_->find(each->first) != nullptr;
+    const Bytes held = has_come ? std::move(each->second.media) : Bytes{};
+    each = has_come ? early_.erase(each) : std::next(each);
+    for (const TsPacket early : ts_packets(held)) {
+      if (!reader_.tables().is_table(early)) read(early);
+    }
+  }
+}
+
+void UnitQueue::give_up_unlisted(EventTime before) {
+  std::erase_if(early_, [&](const auto& each) {
+    if (each.second.born < before) unlisted_.insert(each.first);
+    return each.second.born < before;
+  });
 }
 
 void UnitQueue::take(UnitEvents& events) {

@@ -35,6 +35,9 @@ class UnitQueue {
 
   // The PIDs that carried PES packets while no table listed them.
   [[nodiscard]] const std::set<int>& unlisted() const { return unlisted_; }
+  [[nodiscard]] bool carried_pes(int pid) const {
+    return tracks_.contains(pid) && tracks_.at(pid).pes_stream != 0;
+  }
   // When sound came that had been cut short.
   [[nodiscard]] const std::vector<EventTime>& broken_sound() const { return broken_sound_; }
 
@@ -52,6 +55,8 @@ class UnitQueue {
 
   void read_first_segments();
   void read(const Segment& segment);
+  void read(const TsPacket& packet);
+  void give_up_unlisted(EventTime before);
   void take(UnitEvents& events);
   Entry* push(AccessUnit unit);
   [[nodiscard]] std::vector<Entry*> coming(int pid);
@@ -64,6 +69,7 @@ class UnitQueue {
   std::deque<Entry> entries_;
   std::map<int, Track> tracks_;  // By PID.
   std::optional<std::int64_t> main_dts_;
+  std::map<int, Segment> early_;  // By PID: packets that wait for a table to list them.
   std::set<int> unlisted_;
   std::vector<EventTime> broken_sound_;
   SegmentId last_id_ = 0;

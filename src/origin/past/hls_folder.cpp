@@ -57,9 +57,22 @@ void HlsFolder::append(const Remux::Unit& unit) {
 void HlsFolder::append_waiting(std::int64_t until) {
   for (auto& [track, units] : waiting_) {
     const bool is_audio = remux_.tracks()[track].is_audio();
-    for (; !units.empty() && (!is_audio || units[0].dts + units[0].shift < until); units.pop_front())
+    for (; !units.empty() && (!is_audio || units[0].dts + units[0].shift < until); units.pop_front()) {
+      if (is_audio && !admits(units[0]) && until != INT64_MAX) break;
       append(units[0]);
+    }
   }
+}
+
+// Players take a chunk's first frame of sound for the format of all, and expect another only at a
+// discontinuity.
+bool HlsFolder::admits(const Remux::Unit& sound) {
+  if (remux_.tracks()[sound.track].aac_formats.size() < 2) return true;
+  const Format format{aac_format(sound.bytes), chunks_.size()};
+  Format& last = formats_.try_emplace(sound.track, format).first->second;
+  if (last.code != format.code && last.chunk == format.chunk) return false;
+  open_.follows_skip |= std::exchange(last, format).code != format.code;
+  return true;
 }
 
 Result<> HlsFolder::finish() {
@@ -87,6 +100,7 @@ std::string HlsFolder::playlist() const {
   std::string entries;
   Duration longest{};
   for (const HlsChunk& chunk : chunks_) {
+    if (chunk.follows_skip) entries += "#EXT-X-DISCONTINUITY\n";
     entries += fmt::format("#EXTINF:{:.3f},\n{}\n", to_seconds(chunk.length), chunk.name);
     longest = std::max(longest, chunk.length);
   }

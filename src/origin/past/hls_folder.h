@@ -22,6 +22,12 @@ class HlsFolder {
   Result<> split_into(const std::vector<int>& pids) const;
 
  private:
+  struct Format {
+    int code = 0;
+    std::size_t chunk = 0;  // The latest that has it.
+  };
+
+  [[nodiscard]] bool admits(const Remux::Unit& sound);
   void append(const Remux::Unit& unit);
   void append_waiting(std::int64_t until);
   Result<> write_chunk(std::int64_t end);
@@ -31,6 +37,7 @@ class HlsFolder {
   const Remux& remux_;
   TsWriter writer_;
   std::map<std::size_t, std::deque<Remux::Unit>> waiting_;  // By track.
+  std::map<std::size_t, Format> formats_;
   HlsChunk open_;
   std::optional<std::int64_t> begin_;  // Of its pictures, on the timeline.
   std::int64_t end_ = 0;
