@@ -54,7 +54,9 @@ function assertPlayed(got, sent, leastFrames) {
 
 async function assertExported(show, sent) {
   assert.equal(await show.mixcast("archive", "export", "--data", show.data, "--out", "all.mp4").exited, 0);
-  const got = await show.decode("all.mp4");
+  // The silence between two encoders has frames of 6 bytes at most.
+  assert.equal(await show.ffmpeg("-i all.mp4 -c copy -bsf:a noise=drop=lte(size\\,6) heard.mkv").exited, 0);
+  const got = { ...(await show.decode("all.mp4")), audio: (await show.decode("heard.mkv")).audio };
   assertPlayed(got, sent, sent.flatMap(({ video }) => video).length);
   assert.equal(got.audio.length, sent.flatMap(({ audio }) => audio).length);
 }

@@ -182,7 +182,10 @@ class Export {
       std::ranges::copy(encode_anew(track, input), std::back_inserter(outputs));
     }
     // With its index first, the file plays from a web host before all of it has come.
-    if (file_.extension() != ".mkv") outputs.insert(outputs.end(), {"-movflags", "+faststart"});
+    // Its last picture needs a duration, or else the edit list hides it.
+    if (file_.extension() != ".mkv")
+      outputs.insert(outputs.end(), {"-movflags", "+faststart", "-bsf:v",
+                                     R"(setts=pts=PTS:dts=DTS:duration=max(DURATION\,3000))"});
     inputs.insert(inputs.end(), outputs.begin(), outputs.end());
     inputs.push_back("file:" + draft.string());
     return inputs;
@@ -200,7 +203,10 @@ class Export {
     std::map<std::size_t, std::int64_t> packets;
     std::ifstream lines{path_of(*list)};
     for (std::string line; std::getline(lines, line);) {
-      if (!line.starts_with('#')) ++packets[std::strtoul(line.c_str(), nullptr, 10)];
+      const bool is_hidden =
+          line.find("F=0x4") != std::string::npos || line.find("F=0x5") != std::string::npos;
+      if (!line.starts_with('#') && !(is_hidden && line.starts_with("0,")))
+        ++packets[std::strtoul(line.c_str(), nullptr, 10)];
     }
     for (std::size_t index = 0; index < remux_.tracks().size(); ++index) {
       const Track& track = remux_.tracks()[index];

@@ -25,6 +25,25 @@ std::int64_t step_around(std::span<const Shown> shown, std::ptrdiff_t at) {
   return steps[steps.size() / 10];
 }
 
+// Whether a rung, whose pictures last `step`, has none for that time. `next` is its first that is not
+// earlier.
+bool is_in_gap(std::span<const Shown> own, std::ptrdiff_t next, std::int64_t step, std::int64_t time) {
+  const bool is_last = next == std::ssize(own);
+  if (!is_last && own[next].time == time) return false;
+  if (next == 0) return true;
+  const std::int64_t before = own[next - 1].time;
+  return 10 * (time - before) > 9 * step && (is_last || 2 * (own[next].time - before) > 3 * step);
+}
+
+// No picture counts for longer than `step`, since a pause in all rungs is no rung's lack.
+Duration length_of(std::span<const Shown> shown, std::int64_t end, std::int64_t step) {
+  std::int64_t ticks = 0;
+  for (std::size_t i = 0; i < shown.size(); ++i)
+    ticks += std::min(step > 0 ? step : kTsTicksPerSecond,
+                      (i + 1 < shown.size() ? shown[i + 1].time : end) - shown[i].time);
+  return Duration{1s} * ticks / kTsTicksPerSecond;
+}
+
 }  // namespace
 
 Reel::Reel(std::span<const PictureGroup> groups, const Lineups& lineups,
@@ -50,33 +69,24 @@ std::vector<Reel::Lack> Reel::lacks() const {
   std::ranges::sort(own, {}, &Shown::time);
   // By the own picture that follows them.
   std::map<std::ptrdiff_t, std::vector<Shown>> others;
-  std::vector<std::int64_t> steps(own.size() + 1, -1);
+  std::vector<std::int64_t> steps;
+  for (std::ptrdiff_t next = 0; next <= std::ssize(own); ++next) steps.push_back(step_around(own, next));
   for (std::size_t group = 0; group < groups_.size(); ++group) {
     if (!lineups_.roles[group].place || chosen_.contains(group)) continue;
     for (const std::int64_t time : groups_[group].times) {
       const std::ptrdiff_t next = std::ranges::lower_bound(own, time, {}, &Shown::time) - own.begin();
-      if (next < std::ssize(own) && own[next].time == time) continue;
-      if (steps[next] < 0) steps[next] = step_around(own, next);
-      const bool is_gap =
-          next == 0 || next == std::ssize(own) || 2 * (own[next].time - own[next - 1].time) > 3 * steps[next];
-      if (is_gap && (next == 0 || 10 * (time - own[next - 1].time) > 9 * steps[next]))
-        others[next].push_back({time, &groups_[group]});
+      if (is_in_gap(own, next, steps[next], time)) others[next].push_back({time, &groups_[group]});
     }
   }
   std::vector<Lack> lacks;
   for (auto& [next, shown] : others) {
     std::ranges::sort(shown, {}, &Shown::time);
-    // A pause in all rungs does not count.
-    const std::int64_t step = steps[next] > 0 ? steps[next] : kTsTicksPerSecond;
-    std::int64_t ticks = next < std::ssize(own) ? std::min(step, own[next].time - shown.back().time) : step;
-    for (std::size_t i = 1; i < shown.size(); ++i) ticks += std::min(step, shown[i].time - shown[i - 1].time);
-    const Duration length = Duration{1s} * ticks / kTsTicksPerSecond;
-    const bool at_edge =
-        next == 0 || next == std::ssize(own) || own[next - 1].group->part != own[next].group->part;
-    const bool is_transcoded =
-        lineups_.all[lineups_.roles[shown[0].group - groups_.data()].lineup].is_transcoded;
-    lacks.push_back(
-        {shown[0].group->born, length, length > (at_edge && is_transcoded ? kTranscodersStart : kFewFrames)});
+    const bool is_last = next == std::ssize(own);
+    const Duration length = length_of(shown, is_last ? INT64_MAX / 2 : own[next].time, steps[next]);
+    const bool at_edge = next == 0 || is_last || own[next - 1].group->part != own[next].group->part;
+    const Lineup& lineup = lineups_.all[lineups_.roles[shown[0].group - groups_.data()].lineup];
+    const Duration allowed = at_edge && lineup.is_transcoded ? kTranscodersStart : kFewFrames;
+    lacks.push_back({shown[0].group->born, length, length > allowed});
   }
   return lacks;
 }

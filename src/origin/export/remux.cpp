@@ -144,7 +144,7 @@ void Remux::choose_sound_and_data(const Lineups& lineups, const Order& order) {
     }
   }
   for (const int pid : survey_.input().unlisted()) {
-    if (order.rung.empty() || survey_.input().carried_pes(pid)) {
+    if (order.rung.empty()) {
       holes_.push_back(fmt::format("PID {} is left out where no table lists it", pid));
     } else {
       passed_over_.insert(fmt::format("PID {}, which is in no program", pid));

@@ -111,6 +111,7 @@ void Splitter::assign_tracks() {
     const auto [assigned, is_new] = track_of_pid_.try_emplace(stream.pid, tracks_.size());
     if (is_new) tracks_.push_back({stream});
     Track& track = tracks_[assigned->second];
+    track.of_main_program |= std::ranges::count(tables_->streams(), stream) > 0;
     if (language_of(track.stream).empty() && track.stream.codec() == stream.codec()) track.stream = stream;
     if (const Bytes& pmt = tables_->main().section; stream.kind() == Kind::kOther)
       program_descriptors_.assign(&pmt[PMT_HEADER_SIZE],
@@ -197,7 +198,6 @@ void Splitter::write(Unit unit) {
   if (!unit.group) {
     Track& track = tracks_[unit.track];
     ++track.units;
-    track.of_main_program |= unit.is_of_main_program();
     track.pes_stream = unit.pes_stream;
   }
   ++count_;

@@ -82,7 +82,8 @@ void UnitQueue::read(const TsPacket& packet) {
   tables_ = std::make_shared<ProgramTables>(reader_.tables());
   for (auto each = early_.begin(); each != early_.end();) {
     const bool has_come = tables_->find(each->first) != nullptr;
-    const Bytes held = has_come ? std::move(each->second.media) : Bytes{};
+    // What has been unlisted for long belongs to an earlier encoder.
+    const Bytes held = has_come && !unlisted_.contains(each->first) ? std::move(each->second.media) : Bytes{};
     each = has_come ? early_.erase(each) : std::next(each);
     for (const TsPacket early : ts_packets(held)) {
       if (!reader_.tables().is_table(early)) read(early);
