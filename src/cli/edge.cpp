@@ -8,9 +8,9 @@
 #include "cli/settings.h"
 #include "cli/web.h"
 #include "edge/credential_text.h"
-#include "edge/revocations.h"
 #include "edge/stages.h"
 #include "host/event_link.h"
+#include "origin/api/revocation_file.h"
 #include "origin/archive/key_file.h"
 
 namespace mixcast {
@@ -176,10 +176,28 @@ Result<> print_credential(const CredentialFlags& flags, const EventKey& event) {
       });
 }
 
+// A key names a channel, and so must not revoke an edge of another.
+Result<Path> folder_to_revoke_in(const CredentialFlags& flags) {
+  Result<Path> data = flags.data.empty() ? servers_data() : flags.data;
+  if (!data || flags.key_file.empty()) return data;
+  const auto given = read_key_file(flags.key_file);
+  if (!given) return fail("{}", given.error());
+  const auto own = (flags.data.empty() ? servers_key({}) : *data / "event.key").and_then(read_key_file);
+  if (own ? own->channel == given->channel : !flags.data.empty()) return data;
+  // A server that is started with --key has none in its folder.
+  const Path beside_key = std::filesystem::absolute(flags.key_file).parent_path();
+  std::error_code ignored;
+  if (!own && !std::filesystem::exists(beside_key / api::kSettingsFolder, ignored)) return data;
+  return fail("--key is not the key of the server in {}. Give only --data, with the channel's folder",
+              data->string());
+}
+
 Result<> withdraw_credential(const CredentialFlags& flags) {
-  return (flags.data.empty() ? servers_data() : flags.data).and_then([&](const Path& data) {
-    return revoke_edge(data, flags.name).map([&] {
-      inform(fmt::format("revoked {} for the origin in {}", flags.name, data.string()));
+  return folder_to_revoke_in(flags).and_then([&](const Path& data) {
+    return api::revoke_and_confirm(data, flags.name).map([&](bool is_confirmed) {
+      inform(fmt::format(
+          "revoked {} for the origin in {}{}", flags.name, data.string(),
+          is_confirmed ? "" : ". No mixcast broadcast runs there, so repeat this at any partner"));
     });
   });
 }

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include <set>
 #include <sstream>
 
 #include "protocol/tracking/messages.h"
@@ -9,15 +10,15 @@
 namespace mixcast {
 namespace {
 
-constexpr const char* kFileName = "revoked-edges";
 constexpr std::size_t kMaxFileBytes = 65'536;
 
 }  // namespace
 
 Result<std::vector<std::string>> read_revocations(const Path& data) {
   std::vector<std::string> names;
-  if (std::error_code ignored; !std::filesystem::exists(data / kFileName, ignored)) return names;
-  return read_file(data / kFileName, kMaxFileBytes).map([&](const Bytes& bytes) {
+  const Path path = data / kRevocationsFile;
+  if (access(path.c_str(), F_OK) != 0 && errno == ENOENT) return names;
+  return read_file(path, kMaxFileBytes).map([&](const Bytes& bytes) {
     std::istringstream lines{std::string{bytes.begin(), bytes.end()}};
     for (std::string name; lines >> name;) names.push_back(name);
     return names;
@@ -27,15 +28,17 @@ Result<std::vector<std::string>> read_revocations(const Path& data) {
 Result<> revoke_edge(const Path& data, const std::string& name) {
   const auto names = tracking::check_edge_name(name).and_then([&] { return read_revocations(data); });
   if (!names) return fail("{}", names.error());
-  if (std::ranges::count(*names, name) > 0) return {};
-  const Path path = data / kFileName;
-  if (names->size() >= tracking::kMaxRevokedEdges)
+  const Path path = data / kRevocationsFile;
+  const std::set<std::string> edges{names->begin(), names->end()};
+  if (!edges.contains(name) && edges.size() >= tracking::kMaxRevokedEdges)
     return fail("at most {} edges can be revoked: remove those that have expired from {}",
                 tracking::kMaxRevokedEdges, path.string());
   const Fd file{::open(path.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0644)};
+  const Fd folder{::open(data.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
   // A file that was edited by hand may not end its last line.
   const std::string line = "\n" + name + "\n";
-  if (!file || ::write(file.get(), line.data(), line.size()) != std::ssize(line) || ::fsync(file.get()) != 0)
+  if (!file || ::write(file.get(), line.data(), line.size()) != std::ssize(line) ||
+      ::fsync(file.get()) != 0 || ::fsync(folder.get()) != 0)
     return fail_errno("cannot write {}", path.string());
   return {};
 }

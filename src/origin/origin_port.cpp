@@ -31,6 +31,7 @@ OriginPort::OriginPort(Origin& origin, const OriginOptions& options, const Origi
                  return shared_port_ && shared_port_->counts_in(now, browser);
                }) {
   gateway_.set_budget(budget_);
+  follow_revocations();
 }
 
 void OriginPort::take_visits() {
@@ -49,9 +50,10 @@ void OriginPort::review(Instant now, EventTime wall_clock, const OriginStats& st
 
 void OriginPort::follow_revocations() {
   auto names = read_revocations(options_.data);
+  if (names) revoked_by_file_ = {names->begin(), names->end()};
+  if (shared_port_) tracker()->revoke_edges(revoked_by_file_);
   std::vector<std::uint64_t> tags = revoked_by_flag_;
-  for (const std::string& name : names.value_or(std::vector<std::string>{}))
-    tags.push_back(tracking::tag_of_edge(real_crypto(), name));
+  for (const std::string& name : revoked_by_file_) tags.push_back(tracking::tag_of_edge(real_crypto(), name));
   if (tags.size() > tracking::kMaxRevokedEdges) {
     names = fail("only the first {} take effect", tracking::kMaxRevokedEdges);
     tags.resize(tracking::kMaxRevokedEdges);

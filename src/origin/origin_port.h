@@ -26,7 +26,8 @@ class OriginPort {
 
   Origin& origin_;
   std::vector<std::uint64_t> revoked_by_flag_;
-  std::string complaint_;  // The last one about the file of revocations.
+  std::set<std::string> revoked_by_file_;  // As it was last read.
+  std::string complaint_;                  // The last one about the file of revocations.
   const OriginOptions& options_;
   std::shared_ptr<AnswerBudget> budget_;
   std::unique_ptr<SharedPort> shared_port_;

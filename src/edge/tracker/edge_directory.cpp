@@ -74,6 +74,10 @@ void EdgeDirectory::set_revoked(const std::vector<std::uint64_t>& tags) {
   });
 }
 
+void EdgeDirectory::revoke(const std::set<std::string>& names) {
+  for (const std::string& name : names) set_revoked({tag_of_edge(crypto_, name)});
+}
+
 EdgeStanding EdgeDirectory::hear(Instant now, const Event& event, const Address& from,
                                  const SignedEdgeReport& held) {
   const EdgeCertificate& certificate = held.report.certificate;

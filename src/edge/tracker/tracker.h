@@ -87,6 +87,8 @@ class Tracker final : public Node {
   void set_wall_clock(Instant now, EventTime time) { origin_.set_wall_clock(now, time); }
   // Newcomers are told that the event has ended, if it has. Otherwise they wait for the next.
   void tell_latecomers() { origin_.tell_latecomers(); }
+  // By their names, for as long as this tracker lives.
+  void revoke_edges(const std::set<std::string>& names) { edges_.revoke(names); }
   void tell_edges(tracking::BulletinBoard::Posting posting) { board_.post(std::move(posting)); }
 
   // These are for a shard, which no origin announces to.

@@ -48,8 +48,7 @@ Reply change_edge(const Call& call) {
     return refuse(404, "no_such_edge", "no edge named '{}' is connected or drained", call.name);
   edge["drained"] = *drained;
   const auto edit = [name = call.name, drained = *drained](Settings& settings) -> Outcome<> {
-    settings.drained_edges.erase(name);
-    if (drained) settings.drained_edges.insert(name);
+    settings.set_drained(name, drained, wall_clock());
     if (settings.drained_edges.size() <= kMaxDrainedEdges) return {};
     return refuse(409, "too_many", "at most {} edges can be drained", kMaxDrainedEdges);
   };

@@ -47,7 +47,7 @@ Reply get_stream_key(const Call& call) {
 Reply set_stream_key(const Call& call) {
   return parse_stream_key(call.request.body).map([&](const std::string& key) {
     const auto edit = [key](Settings& settings) {
-      settings.values[kStreamKey] = key;
+      settings.set_value(kStreamKey, key, wall_clock());
       return Outcome<>{};
     };
     return change(call, edit, answer_key);

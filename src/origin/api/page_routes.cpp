@@ -8,7 +8,7 @@ Reply answer_page(const Snapshot& now) { return answer(describe_page(now)); }
 
 http::Response change_poster(const Call& call, const SharedPoster& poster) {
   const auto edit = [poster](Settings& settings) {
-    settings.set_poster(poster);
+    settings.set_poster(poster, wall_clock());
     return Outcome<>{};
   };
   return change(call, edit, answer_page);
@@ -30,7 +30,7 @@ Reply get_page(const Call& call) { return answer_page(*call.controls.store->now(
 Reply change_page(const Call& call) {
   return parse_page(call.request.body).map([&](const Values& values) {
     const auto edit = [values](Settings& settings) {
-      for (const auto& [name, value] : values) settings.values[name] = value;
+      for (const auto& [name, value] : values) settings.set_value(name, value, wall_clock());
       return Outcome<>{};
     };
     return change(call, edit, answer_page);

@@ -2,6 +2,8 @@
 
 #include <future>
 
+#include "origin/api/presence.h"
+
 namespace mixcast::api {
 
 http::Response answer(const json& body, int status) {
@@ -36,11 +38,22 @@ http::Response defer(const std::function<void(std::function<void(Reply)>)>& begi
 http::Response change(const Call& call, SettingsStore::Edit edit,
                       std::function<Reply(const Snapshot&)> then) {
   SettingsStore& store = *call.controls.store;
-  return defer([&](const std::function<void(Reply)>& reply) {
-    store.change(std::move(edit), [&store, reply, then = std::move(then)](const Outcome<>& outcome) {
+  const auto client = std::make_shared<Presence>();
+  // The store has read etcd by now, and swaps on what it read. So whatever the client has confirmed after
+  // this look makes the swap fail.
+  const auto edit_if_wanted = [client, edit = std::move(edit)](Settings& settings) -> Outcome<> {
+    const Settings before = settings;
+    Outcome<> edited = edit(settings);
+    if (!edited || settings == before || client->still_waits()) return edited;
+    return refuse(503, "timeout", "the connection was closed before the answer. Repeat the request");
+  };
+  http::Response response = defer([&](const std::function<void(Reply)>& reply) {
+    store.change(edit_if_wanted, [&store, reply, then = std::move(then)](const Outcome<>& outcome) {
       reply(outcome ? then(*store.now()) : tl::unexpected{outcome.error()});
     });
   });
+  response.note_client = [client](bool waits) { client->note(waits); };
+  return response;
 }
 
 }  // namespace mixcast::api

@@ -16,7 +16,8 @@ using Reply = Outcome<http::Response>;
                                    http::Response otherwise);
 // Holds the request until any thread calls the function that `begin` is given.
 [[nodiscard]] http::Response defer(const std::function<void(std::function<void(Reply)>)>& begin);
-// Answers with what `then` gives, on the store's thread, once the change is stored.
+// Answers with what `then` gives, on the store's thread, once the change is stored. A change whose client
+// has given up is not made, since the client may have had a later one confirmed by then.
 [[nodiscard]] http::Response change(const Call& call, SettingsStore::Edit edit,
                                     std::function<Reply(const Snapshot&)> then);
 

@@ -14,6 +14,21 @@ namespace {
 constexpr const char* kFileName = "settings.json";
 constexpr std::size_t kMaxFileBytes = 1'000'000;
 
+// What the file has besides the settings.
+struct OwnPart {
+  Values flags;
+  std::vector<std::string> revocation_lines;
+};
+
+Result<OwnPart> parse_own_part(const std::string& text) {
+  try {
+    const auto json = nlohmann::json::parse(text);
+    return OwnPart{json.value("flags", Values{}), json.value("revocation_lines", std::vector<std::string>{})};
+  } catch (const nlohmann::json::exception&) {
+    return fail("it is damaged");
+  }
+}
+
 }  // namespace
 
 Result<> replace_file(const Path& path, std::string_view text) {
@@ -38,35 +53,46 @@ Result<SettingsFile> SettingsFile::open(Path folder, const Values& flags) {
   if (!bytes) return fail("{}", bytes.error());
   const std::string text{bytes->begin(), bytes->end()};
   const auto settings = parse_settings(text);
-  if (!settings)
+  auto own = settings.and_then([&](const Settings&) { return parse_own_part(text); });
+  if (!own)
     return fail("{}: {}. Remove it to go back to the flags' title and stream key", path.string(),
-                settings.error());
+                own.error());
   file.saved_ = *settings;
   if (const auto poster = read_file(file.poster_path(*settings), Poster::kMaxBytes);
       poster && sha256_hex(*poster) == settings->poster_name())
     file.saved_.poster = make_poster({poster->begin(), poster->end()}).value_or(nullptr);
-  const nlohmann::json digests = nlohmann::json::parse(text)["flags"];
-  for (const auto& [name, value] : flags) {
-    if (digests.contains(name) && digests[name] == file.flag_digests_[name]) continue;
-    file.has_old_digests_ = true;
-    if (!value.empty()) file.changed_flags_[name] = value;
+  for (const auto& [name, digest] : file.flag_digests_) {
+    if (own->flags[name] != digest) file.changed_flags_[name] = flags.at(name);
   }
+  file.flag_digests_.merge(own->flags);
+  file.revocation_lines_ = std::move(own->revocation_lines);
+  file.is_stale_ = !file.changed_flags_.empty();
   return file;
 }
 
-Result<> SettingsFile::save(const Settings& settings) {
-  if (settings == saved_ && !has_old_digests_) return {};
+Result<> SettingsFile::save(const Settings& settings, const std::vector<std::string>& revocation_lines) {
+  if (settings == saved_ && revocation_lines == revocation_lines_ && !is_stale_) return {};
   if (settings.poster && settings.poster != saved_.poster) {
     if (auto written = replace_file(poster_path(settings), settings.poster->bytes); !written) return written;
   }
+  if (auto written = write(settings, revocation_lines); !written) {
+    std::ignore = write(saved_, revocation_lines_);  // Perhaps only the folder's sync failed.
+    return written;
+  }
+  if (settings.poster_name() != saved_.poster_name()) ::unlink(poster_path(saved_).c_str());
+  saved_ = settings;
+  revocation_lines_ = revocation_lines;
+  return {};
+}
+
+Result<> SettingsFile::write(const Settings& settings, const std::vector<std::string>& revocation_lines) {
   nlohmann::json text = write_settings(settings);
   text["flags"] = flag_digests_;
-  return replace_file(folder_ / kFileName, text.dump(2, ' ', false, nlohmann::json::error_handler_t::replace))
-      .map([&] {
-        if (settings.poster_name() != saved_.poster_name()) ::unlink(poster_path(saved_).c_str());
-        saved_ = settings;
-        has_old_digests_ = false;
-      });
+  text["revocation_lines"] = revocation_lines;
+  Result<> written =
+      replace_file(folder_ / kFileName, text.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
+  is_stale_ = !written;
+  return written;
 }
 
 Path SettingsFile::poster_path(const Settings& settings) const {

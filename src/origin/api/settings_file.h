@@ -11,22 +11,27 @@ Result<> replace_file(const Path& path, std::string_view text);
 // One server's copy of the settings: settings.json in a folder, with the poster beside it.
 class SettingsFile {
  public:
-  // It writes nothing.
+  // It writes nothing. `flags` are those that are given.
   static Result<SettingsFile> open(Path folder, const Values& flags);
 
   [[nodiscard]] const Settings& saved() const { return saved_; }
-  // The flags that are given, and differ from those of the start that last saved the file.
+  // The flags that are given, and differ from what the file says that they were when they were given last.
   [[nodiscard]] const Values& changed_flags() const { return changed_flags_; }
-  Result<> save(const Settings& settings);
+  // The lines of `revoked-edges` that the saved settings take into account.
+  [[nodiscard]] const std::vector<std::string>& revocation_lines() const { return revocation_lines_; }
+  // After a failure the file says what it said before, as far as the disk allows.
+  Result<> save(const Settings& settings, const std::vector<std::string>& revocation_lines);
 
  private:
   [[nodiscard]] Path poster_path(const Settings& settings) const;
+  Result<> write(const Settings& settings, const std::vector<std::string>& revocation_lines);
 
   Path folder_;
   Settings saved_;
   Values flag_digests_;
   Values changed_flags_;
-  bool has_old_digests_ = false;
+  std::vector<std::string> revocation_lines_;
+  bool is_stale_ = true;  // The file may differ from these members.
 };
 
 }  // namespace mixcast::api

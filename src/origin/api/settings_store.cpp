@@ -15,8 +15,11 @@ Values values_of(const SettingsStore::Config& flags) {
           {kStreamKey, flags.stream_key}};
 }
 
-bool has_same_choices(const Settings& a, const Settings& b) {
-  return a.values == b.values && a.drained_edges == b.drained_edges && a.webhooks == b.webhooks;
+Values given_flags(const SettingsStore::Config& config) {
+  Values flags = values_of(config);
+  if (!config.has_key_flag) flags.erase(kStreamKey);
+  std::erase_if(flags, [](const auto& flag) { return flag.second.empty(); });
+  return flags;
 }
 
 Outcome<> change_nothing(Settings&) { return {}; }
@@ -28,7 +31,7 @@ tl::unexpected<Refusal> lacks_etcd(const std::string& why) {
 }  // namespace
 
 Result<std::unique_ptr<SettingsStore>> SettingsStore::open(Config config) {
-  auto file = SettingsFile::open(config.folder, values_of(config));
+  auto file = SettingsFile::open(config.folder, given_flags(config));
   if (!file) return fail("{}", file.error());
   std::optional<SharedSettings> shared;
   if (!config.etcd.urls.empty()) {
@@ -51,7 +54,8 @@ SettingsStore::SettingsStore(Config config, SettingsFile file, std::optional<Sha
 
 void SettingsStore::start(std::function<void(const Snapshot&)> on_change) {
   on_change_ = std::move(on_change);
-  post([this] { std::ignore = commit(change_nothing); });
+  current_at_ = shared_ ? kLongAgo : kNever;
+  post([this] { commit_facts(); });
   thread_ = std::jthread{std::bind_front(&SettingsStore::run, this)};
 }
 
@@ -100,7 +104,7 @@ void SettingsStore::note_end(std::function<std::uint32_t()> find_ordinal) {
     is_joining_ = false;
     settings_.event = std::max(settings_.event, event);
     settings_.note_end(event, find_ordinal());
-    if (!commit_facts()) file_.save(settings_).or_else(warn);
+    if (!commit_facts()) file_.save(settings_, revocations_.lines()).or_else(warn);
   });
 }
 
@@ -121,15 +125,29 @@ void SettingsStore::run(const std::stop_token& stop) {
   }
 }
 
-// Whoever restarts a server with another flag means that, and not what the API was told before.
 Settings SettingsStore::with_own_changes(Settings settings) const {
   if (is_joining_ && settings.has_ended()) ++settings.event;
-  for (const auto& [name, value] : file_.changed_flags()) {
-    if (!is_new_ || !settings.values.contains(name)) continue;
-    settings.values[name] = value;
+  if (is_new_) apply_flags(settings);
+  return settings;
+}
+
+// Whoever restarts a server with another flag means that, and not what the API was told before. The disk may
+// be old, so the flag must be new to the partners too. It gets the lowest stamp that replaces the value at
+// hand, and so gives way to any change that this server has yet to hear of.
+void SettingsStore::apply_flags(Settings& settings) const {
+  for (const auto& [name, value] : given_flags(config_)) {
+    const std::string flag = config_.server + " " + name;
+    const std::string digest = sha256_hex(bytes_of(value));
+    const bool is_known = shared_ && settings.last_flags[flag] == digest;
+    if (is_known) continue;
+    if (shared_) settings.set_last_flag(flag, digest, started_);
+    // A stamp on the disk is from before the start, whatever the clock said then.
+    const bool is_overtaken =
+        settings.was_set_since(name, started_) && !file_.saved().was_set_since(name, started_);
+    if (!file_.changed_flags().contains(name) || !settings.values.contains(name) || is_overtaken) continue;
+    settings.set_value(name, value, EventTime{});
     if (name == kPoster) settings.poster = config_.page.poster;
   }
-  return settings;
 }
 
 const std::string& SettingsStore::key_in(const Settings& settings) const {
@@ -144,40 +162,42 @@ bool SettingsStore::commit_facts() {
 }
 
 Outcome<> SettingsStore::commit(const Edit& edit) {
+  if (revocations_.read_into(settings_)) publish(with_own_changes(settings_));
   Outcome<> edited;
   const Outcome<Settings> next = agree(edit, edited);
   if (!next) return tl::unexpected{next.error()};
-  const Result<> saved = file_.save(*next);
+  const Result<> saved = file_.save(*next, revocations_.lines());
   if (const Settings unedited = with_own_changes(settings_);
-      !saved && !shared_ && (!has_same_choices(*next, unedited) || next->event != unedited.event))
+      !saved && !shared_ && (!next->has_same_choices(unedited) || next->event != unedited.event))
     return refuse(507, "disk_failed", "{}", saved.error());
   if (!saved && std::exchange(complaint_, saved.error()) != saved.error()) warn(complaint_);
   settings_ = *next;
   is_new_ = lacks_events_ = false;
   publish(settings_);
   is_joining_ = false;
+  if (saved) revocations_.write(settings_.revoked_edges);
   return edited;
 }
 
 Outcome<Settings> SettingsStore::agree(const Edit& edit, Outcome<>& edited) {
   for (int swaps = 0; swaps < kMostSwaps; ++swaps) {
     const Instant asked = host_now();
-    const Result<Settings> theirs = shared_ ? shared_->read() : settings_;
+    const Result<Settings> theirs = shared_ ? shared_->read(settings_.poster) : settings_;
     if (!theirs) return lacks_etcd(theirs.error());
     Settings known = merge(settings_, *theirs);
-    if (shared_ && !known.poster && !known.poster_name().empty())
-      known.poster = shared_->read_poster(known.poster_name()).value_or(nullptr);
     Settings next = with_own_changes(known);
     if (key_in(next) == now()->stream_key && known.key_version >= partners_key_version_)
       key_checked_at_ = asked;
     edited = edit(next);
     if (!edited) next = with_own_changes(known);
-    if (!has_same_choices(next, known)) ++next.revision;
+    if (!next.has_same_choices(known)) ++next.revision;
     if (key_in(next) != key_in(known))
       next.key_version = std::max(known.key_version, partners_key_version_) + 1;
     const Result<bool> swapped = shared_ ? shared_->write(next) : true;
     if (!swapped) return lacks_etcd(swapped.error());
-    if (*swapped) return next;
+    if (!*swapped) continue;
+    if (shared_) current_at_ = asked;
+    return next;
   }
   return lacks_etcd("a partner keeps changing the settings");
 }
@@ -192,7 +212,8 @@ void SettingsStore::publish(const Settings& settings) {
                 .stream_key = lacks_key ? unknown_key_ : key_in(settings),
                 .lacks_key = lacks_key,
                 .key_checked_at = key_checked_at_,
-                .knows_event = !shared_ || !(is_new_ || lacks_events_)};
+                .knows_event = !shared_ || !(is_new_ || lacks_events_),
+                .current_at = current_at_};
   {
     const std::scoped_lock lock{mutex_};
     next.own_event = is_joining_ ? settings.event : snapshot_->own_event;

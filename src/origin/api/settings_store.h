@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "origin/api/refusal.h"
+#include "origin/api/revocation_file.h"
 #include "origin/api/settings_file.h"
 #include "origin/api/shared_settings.h"
 #include "origin/failover/heartbeat.h"
@@ -27,6 +28,8 @@ struct Snapshot {
   // A server with partners has read etcd since its start, and since a partner showed it to be behind.
   // Otherwise it guesses.
   bool knows_event = false;
+  // No partner had confirmed anything newer then. Without partners it is kNever. Empty before start().
+  std::optional<Instant> current_at;
 };
 
 // Keeps the settings on disk and, with partners, in etcd. A change counts once etcd has it, or without
@@ -34,11 +37,13 @@ struct Snapshot {
 class SettingsStore {
  public:
   struct Config {
-    Path folder;
+    Path folder;       // In the data folder.
     PageDetails page;  // By the flags.
     std::string stream_key;
     standby::EtcdConfig etcd;
     EventKey key;
+    bool has_key_flag = true;  // Otherwise `stream_key` is the default.
+    std::string server;        // It tells this server from its partners.
   };
   // It may be called again, if a partner's change comes between.
   using Edit = std::function<Outcome<>(Settings&)>;
@@ -72,6 +77,7 @@ class SettingsStore {
   void post(std::function<void()> job);
   void run(const std::stop_token& stop);
   [[nodiscard]] Settings with_own_changes(Settings settings) const;
+  void apply_flags(Settings& settings) const;
   [[nodiscard]] const std::string& key_in(const Settings& settings) const;
   bool commit_facts();
   Outcome<> commit(const Edit& edit);
@@ -79,8 +85,10 @@ class SettingsStore {
   void publish(const Settings& settings);
 
   const Config config_;
+  const EventTime started_ = wall_clock();
   // Only for the store's thread.
   SettingsFile file_;
+  RevocationFile revocations_{config_.folder, file_.revocation_lines()};
   std::optional<SharedSettings> shared_;
   Settings settings_;
   bool is_new_ = true;      // Its changed flags are not in `settings_` yet.
@@ -89,6 +97,7 @@ class SettingsStore {
   std::uint32_t partners_key_version_ = 0;
   const std::string unknown_key_;
   Instant key_checked_at_ = kLongAgo;
+  std::optional<Instant> current_at_;
   std::string complaint_;
   std::function<void(const Snapshot&)> on_change_;
 

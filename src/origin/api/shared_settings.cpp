@@ -15,11 +15,6 @@ using standby::Etcd;
 
 constexpr Duration kPosterPatience = 1500ms;
 
-// A swap that must fail.
-Result<Etcd::Entry> read_entry(Etcd& etcd, const std::string& key) {
-  return etcd.compare_and_swap(key, {.revision = -1});
-}
-
 }  // namespace
 
 Result<SharedSettings> SharedSettings::open(const standby::EtcdConfig& config, const EventKey& key) {
@@ -38,45 +33,48 @@ SharedSettings::SharedSettings(Etcd etcd, Etcd patient, const EventKey& key)
       key_(standby::partner_key(key, "settings")),
       prefix_(fmt::format("/mixcast/{}/", to_hex(key.channel))) {}
 
-Result<Settings> SharedSettings::read() {
-  return read_entry(etcd_, prefix_ + "settings").map([&](Etcd::Entry entry) {
-    entry_ = std::move(entry);
-    return settings_ = parse_settings(unseal(entry_.value)).value_or(Settings{});
-  });
+Result<Settings> SharedSettings::read(const SharedPoster& at_hand) {
+  for (std::int64_t tried = -1;;) {
+    if (const auto done = read_entry(); !done) return fail("{}", done.error());
+    const std::string name = settings_.poster_name();
+    settings_.poster = at_hand && at_hand->sha256 == name ? at_hand : nullptr;
+    if (name.empty() || settings_.poster || std::exchange(tried, entry_.revision) == entry_.revision)
+      return settings_;
+    const auto entry = patient_.read(poster_key(name));
+    const SharedPoster poster = entry ? make_poster(unseal(entry->value)).value_or(nullptr) : nullptr;
+    if (poster && poster->sha256 == name) settings_.poster = poster;
+    if (!entry || settings_.poster) return settings_;
+    lacks_poster_ = true;  // Unless a partner has just replaced it, which the next turn shows.
+  }
 }
 
-Result<SharedPoster> SharedSettings::read_poster(const std::string& name) {
-  return read_entry(patient_, prefix_ + "poster-" + name).map([&](const Etcd::Entry& entry) {
-    const SharedPoster poster = make_poster(unseal(entry.value)).value_or(nullptr);
-    return poster && poster->sha256 == name ? poster : nullptr;
-  });
+Result<> SharedSettings::read_entry() {
+  auto entry = etcd_.read(prefix_ + "settings");
+  if (!entry) return fail("{}", entry.error());
+  if (entry->revision == entry_.revision && entry->value == entry_.value) return {};
+  Settings settings = parse_settings(unseal(entry->value)).value_or(Settings{});
+  const Result<bool> is_whole =
+      settings.poster_name().empty() ? true : etcd_.has_value(poster_key(settings.poster_name()));
+  if (!is_whole) return fail("{}", is_whole.error());
+  entry_ = std::move(*entry);
+  settings_ = std::move(settings);
+  lacks_poster_ = !*is_whole;
+  return {};
 }
 
 Result<bool> SharedSettings::write(const Settings& settings) {
-  const nlohmann::json text = write_settings(settings);
-  if (text == write_settings(settings_)) return true;
   const std::string old_poster = settings_.poster_name();
   const bool changes_poster = settings.poster_name() != old_poster;
-  if (changes_poster && settings.poster) {
-    if (const auto written = write_poster(settings.poster_name(), seal(settings.poster->bytes)); !written)
-      return fail("{}", written.error());
-  }
+  Etcd::Writes posters;
+  if (settings.poster && (changes_poster || lacks_poster_))
+    posters[poster_key(settings.poster_name())] = seal(settings.poster->bytes);
+  if (changes_poster && !old_poster.empty()) posters[poster_key(old_poster)] = std::nullopt;
+  const nlohmann::json text = write_settings(settings);
+  if (posters.empty() && text == write_settings(settings_)) return true;
   const std::string value = seal(text.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
-  return etcd_.compare_and_swap(prefix_ + "settings", {value, entry_.revision}, entry_.value)
-      .map([&](const Etcd::Entry& after) {
-        if (after.value != value) return false;
-        if (changes_poster && !old_poster.empty()) std::ignore = write_poster(old_poster, "");
-        return true;
-      });
-}
-
-Result<> SharedSettings::write_poster(const std::string& name, const std::string& value) {
-  const std::string key = prefix_ + "poster-" + name;
-  return read_entry(patient_, key)
-      .and_then([&](const Etcd::Entry& seen) {
-        return patient_.compare_and_swap(key, {value, seen.revision}, seen.value);
-      })
-      .map([](const Etcd::Entry&) {});
+  return (posters.empty() ? etcd_ : patient_)
+      .compare_and_swap(prefix_ + "settings", {value, entry_.revision}, entry_.value, posters)
+      .map([&](const Etcd::Entry& after) { return after.value == value; });
 }
 
 std::string SharedSettings::seal(std::string_view text) const {

@@ -13,11 +13,10 @@ class SharedSettings {
  public:
   static Result<SharedSettings> open(const standby::EtcdConfig& config, const EventKey& key);
 
-  // An entry that is missing or not ours reads as the initial settings.
-  Result<Settings> read();
-  // Null if etcd does not have it.
-  Result<SharedPoster> read_poster(const std::string& name);
-  // False if a partner has written since read().
+  // An entry that is missing or not ours reads as the initial settings. Their poster is fetched unless it is
+  // `at_hand`, and is null if that fails.
+  Result<Settings> read(const SharedPoster& at_hand);
+  // False if a partner has written since read(). The settings and their poster change in one transaction.
   Result<bool> write(const Settings& settings);
 
  private:
@@ -25,14 +24,16 @@ class SharedSettings {
 
   [[nodiscard]] std::string seal(std::string_view text) const;
   [[nodiscard]] std::string unseal(std::string_view sealed) const;
-  Result<> write_poster(const std::string& name, const std::string& value);
+  [[nodiscard]] std::string poster_key(const std::string& name) const { return prefix_ + "poster-" + name; }
+  Result<> read_entry();
 
   standby::Etcd etcd_;
   standby::Etcd patient_;  // For posters.
   Key key_;
   std::string prefix_;
   standby::Etcd::Entry entry_;  // As last read,
-  Settings settings_;           // and what it said.
+  Settings settings_;           // what it said,
+  bool lacks_poster_ = false;   // and whether etcd is without the poster that it names.
 };
 
 }  // namespace mixcast::api

@@ -19,6 +19,8 @@ namespace {
 constexpr Duration kPatience = 10s;
 constexpr Duration kFirstPause = 250ms;
 constexpr Duration kLongestPause = 30s;
+constexpr Duration kSettingsLast = 1s;
+constexpr Duration kWaitForEtcd = 5s;
 constexpr std::size_t kMaxOutboxBytes = 16'000'000;
 
 std::string to_base64(ByteView bytes) {
@@ -58,9 +60,11 @@ Webhook::Webhook(std::string url, const Seed& secret, Path outbox)
       pending_(read_outbox(outbox_)),
       sender_(std::bind_front(&Webhook::run, this)) {}
 
-void Webhook::set_url(const std::string& url) {
+void Webhook::set_url(const std::string& url, std::optional<Instant> current_at) {
   const std::scoped_lock lock{mutex_};
-  if (std::exchange(status_.url, url) != url) changed_.notify_one();
+  status_.url = url;
+  current_at_ = current_at;
+  changed_.notify_one();
 }
 
 void Webhook::send(WebhookMessage message) {
@@ -96,8 +100,11 @@ Webhook::Status Webhook::status() const {
 
 void Webhook::run(const std::stop_token& stop) {
   Duration pause{};
-  for (std::unique_lock lock{mutex_};
-       changed_.wait(lock, stop, [&] { return !pending_.empty(); }) && !stop.stop_requested();) {
+  for (std::unique_lock lock{mutex_}; changed_.wait(lock, stop, [&] {
+         return !pending_.empty() && current_at_;
+       }) && !stop.stop_requested();) {
+    wait_for_settings(lock, stop);
+    if (pending_.empty() || stop.stop_requested()) continue;
     const std::string url = status_.url;
     const WebhookMessage message = pending_.front();
     lock.unlock();
@@ -113,6 +120,15 @@ void Webhook::run(const std::stop_token& stop) {
     }
     changed_.wait_for(lock, stop, pause, [&] { return status_.url != url; });
   }
+}
+
+// A partner may have deleted the webhook while this server was away. The wait is bounded, since a server
+// without etcd has trouble to tell of.
+void Webhook::wait_for_settings(std::unique_lock<std::mutex>& lock, const std::stop_token& stop) {
+  const auto may_post = [&] {
+    return current_at_ > host_now() - kSettingsLast || current_at_ == waited_in_vain_;
+  };
+  if (!changed_.wait_for(lock, stop, kWaitForEtcd, may_post)) waited_in_vain_ = current_at_;
 }
 
 // Each has a connection of its own, since messages are too rare to keep one.

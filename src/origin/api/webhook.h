@@ -2,6 +2,7 @@
 
 #include <condition_variable>
 #include <deque>
+#include <optional>
 #include <thread>
 
 #include "origin/failover/host/worker.h"
@@ -34,8 +35,8 @@ class Webhook {
 
   Webhook(std::string url, const Seed& secret, Path outbox);
 
-  // What waits goes to the new URL.
-  void set_url(const std::string& url);
+  // What waits goes to the new URL. Nothing is posted before a call with `current_at`: see Snapshot.
+  void set_url(const std::string& url, std::optional<Instant> current_at);
   void send(WebhookMessage message);
   // Forgets what waits, for a webhook that is being deleted.
   void clear();
@@ -44,6 +45,7 @@ class Webhook {
 
  private:
   void run(const std::stop_token& stop);
+  void wait_for_settings(std::unique_lock<std::mutex>& lock, const std::stop_token& stop);
   Result<> deliver(const std::string& url, const WebhookMessage& message, const std::stop_token& stop) const;
   void save();
 
@@ -52,6 +54,8 @@ class Webhook {
   mutable std::mutex mutex_;
   std::condition_variable_any changed_;
   Status status_;
+  std::optional<Instant> current_at_;
+  std::optional<Instant> waited_in_vain_;  // The value of `current_at_` then.
   std::deque<WebhookMessage> pending_;
   standby::Worker disk_;
   std::jthread sender_;

@@ -30,7 +30,7 @@ Reply set_webhook(const Call& call) {
       check_webhook_name(call.name).and_then([&] { return parse_webhook_url(call.request.body); });
   if (!url) return tl::unexpected{url.error()};
   const auto edit = [name = call.name, url = *url](Settings& settings) -> Outcome<> {
-    settings.webhooks[name] = url;
+    settings.set_webhook(name, url, wall_clock());
     if (settings.webhooks.size() <= kMaxWebhooks) return {};
     return refuse(409, "too_many", "there are at most {} webhooks", kMaxWebhooks);
   };
@@ -41,7 +41,7 @@ Reply set_webhook(const Call& call) {
 
 Reply delete_webhook(const Call& call) {
   const auto edit = [name = call.name](Settings& settings) {
-    settings.webhooks.erase(name);
+    if (check_webhook_name(name)) settings.set_webhook(name, std::nullopt, wall_clock());
     return Outcome<>{};
   };
   return change(call, edit,

@@ -15,14 +15,14 @@ std::string timestamp() {
 
 }  // namespace
 
-void Webhooks::follow(const Values& urls) {
+void Webhooks::follow(const Values& urls, std::optional<Instant> current_at) {
   ByName next;  // It ends up with the old ones, whose threads end outside the lock.
   for (const auto& [name, url] : urls) {
     next[name] = webhooks_.contains(name)
                      ? webhooks_.at(name)
                      : std::make_shared<Webhook>(url, standby::partner_key(key_, "webhook " + name),
                                                  folder_ / fmt::format("webhook-{}.json", name));
-    next[name]->set_url(url);
+    next[name]->set_url(url, current_at);
   }
   const std::scoped_lock lock{mutex_};
   webhooks_.swap(next);

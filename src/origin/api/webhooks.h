@@ -23,7 +23,7 @@ class Webhooks {
       : folder_(std::move(folder)), key_(key), server_(std::move(server)) {}
 
   // These two may block, and are for one thread only. The first adds, changes and removes webhooks to match.
-  void follow(const Values& urls);
+  void follow(const Values& urls, std::optional<Instant> current_at = kNever);
   void wait_for_disk();
 
   void send(Notification notification);

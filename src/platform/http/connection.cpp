@@ -1,5 +1,7 @@
 #include "platform/http/connection.h"
 
+#include <poll.h>
+
 #include <boost/asio/post.hpp>
 #include <boost/asio/redirect_error.hpp>
 #include <boost/asio/use_awaitable.hpp>
@@ -93,8 +95,8 @@ void Connection::reset() {
 }
 
 bool Connection::client_has_left() {
-  char byte = 0;
-  return !is_open() || recv(socket_.native_handle(), &byte, 1, MSG_PEEK | MSG_DONTWAIT) == 0;
+  pollfd hang_up{socket_.native_handle(), POLLRDHUP, 0};
+  return !is_open() || ::poll(&hang_up, 1, 0) > 0;
 }
 
 }  // namespace mixcast::http

@@ -74,6 +74,8 @@ struct Response {
   bool is_bulk = false;
   // For a request that must be handled only once: while it is held, this is polled for the better answer.
   std::function<std::optional<Response>()> await;
+  // Before each such poll it is told whether the client still waits, and after the last that it does not.
+  std::function<void(bool)> note_client;
   // If set, it is given the body to write. That expires when the client is gone.
   std::function<void(std::weak_ptr<Stream>)> stream;
 };

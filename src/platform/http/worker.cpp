@@ -194,13 +194,16 @@ Task Worker::converse(std::shared_ptr<Connection> connection) {
 asio::awaitable<Response> Worker::respond_in_time(Connection& connection, const Request& request) {
   Response response = respond(request);
   const Instant limit = steady_now() + response.hold;
+  const auto note_client = response.note_client;
   while (response.hold > 0ms && connection.is_open() && steady_now() < limit) {
     held_.insert(&connection);
     co_await connection.sleep_until(response.await ? steady_now() + kAwaitPeriod
                                                    : std::min(limit, steady_now() + response.recheck));
     held_.erase(&connection);
+    if (note_client) note_client(steady_now() < limit && !connection.client_has_left());
     response = response.await ? poll(response) : respond(request);
   }
+  if (note_client) note_client(false);
   co_return response;
 }
 

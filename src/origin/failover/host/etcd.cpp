@@ -42,6 +42,10 @@ std::int64_t number_at(const Json& answer, const std::string& path) {
   return std::strtoll(text_at(answer, path).c_str(), nullptr, 10);
 }
 
+Etcd::Entry entry_at(const Json& answer, const std::string& path) {
+  return {from_base64(text_at(answer, path + "value")), number_at(answer, path + "mod_revision")};
+}
+
 // The gateway explains some refusals in plain text. A proxy's page of HTML explains nothing.
 std::string first_line_of(const std::string& body) {
   constexpr std::size_t kLongest = 160;
@@ -130,8 +134,8 @@ Result<Etcd> Etcd::open(const EtcdConfig& config) {
   return etcd;
 }
 
-Result<Etcd::Entry> Etcd::compare_and_swap(const std::string& key, const Entry& next,
-                                           const std::string& seen) {
+Result<Etcd::Entry> Etcd::compare_and_swap(const std::string& key, const Entry& next, const std::string& seen,
+                                           const Writes& also) {
   const std::string name = to_base64(key);
   Json unchanged = Json::array();
   unchanged.push_back({{"key", name}, {"target", "MOD"}, {"mod_revision", std::to_string(next.revision)}});
@@ -139,9 +143,26 @@ Result<Etcd::Entry> Etcd::compare_and_swap(const std::string& key, const Entry& 
     unchanged.push_back({{"key", name}, {"target", "VALUE"}, {"value", to_base64(seen)}});
   const Json put{{"request_put", {{"key", name}, {"value", to_base64(next.value)}}}};
   const Json read{{"request_range", {{"key", name}}}};
-  const Json transaction{
-      {"compare", unchanged}, {"success", Json::array({put, read})}, {"failure", Json::array({read, read})}};
+  Json writes = Json::array({put, read});
+  for (const auto& [other, value] : also) {
+    writes.push_back(value ? Json{{"request_put", {{"key", to_base64(other)}, {"value", to_base64(*value)}}}}
+                           : Json{{"request_delete_range", {{"key", to_base64(other)}}}});
+  }
+  const Json transaction{{"compare", unchanged}, {"success", writes}, {"failure", Json::array({read, read})}};
   return call("kv/txn", transaction).map(entry_in);
+}
+
+Result<Etcd::Entry> Etcd::read(const std::string& key) {
+  return call("kv/range", {{"key", to_base64(key)}}).map([](const Json& answer) {
+    return entry_at(answer, "/kvs/0/");
+  });
+}
+
+Result<bool> Etcd::has_value(const std::string& key) {
+  const Json is_not_empty{{"key", to_base64(key)}, {"target", "VALUE"}, {"result", "GREATER"}, {"value", ""}};
+  return call("kv/txn", {{"compare", Json::array({is_not_empty})}}).map([](const Json& answer) {
+    return answer.contains("succeeded") && answer["succeeded"] == true;
+  });
 }
 
 Result<Json> Etcd::read_answer(const http::Client::Answer& answer) {
@@ -153,8 +174,7 @@ Result<Json> Etcd::read_answer(const http::Client::Answer& answer) {
 }
 
 Etcd::Entry Etcd::entry_in(const Json& answer) {
-  const std::string path = "/responses/1/response_range/kvs/0/";
-  return {from_base64(text_at(answer, path + "value")), number_at(answer, path + "mod_revision")};
+  return entry_at(answer, "/responses/1/response_range/kvs/0/");
 }
 
 Result<Json> Etcd::call(const std::string& method, const Json& request) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <vector>
@@ -27,13 +28,20 @@ class Etcd {
     std::int64_t revision = 0;  // Zero if there is no such key.
   };
 
+  // Values by their keys. A key without one is deleted.
+  using Writes = std::map<std::string, std::optional<std::string>>;
+
   static Result<Etcd> open(const EtcdConfig& config);
   Etcd(Etcd&&) noexcept;
   ~Etcd();
 
   // Writes `next.value` if the key is still at `next.revision`, with the value `seen`. Either way it returns
-  // what is there afterward.
-  Result<Entry> compare_and_swap(const std::string& key, const Entry& next, const std::string& seen = {});
+  // what is there afterward. `also` is written with it, or not at all.
+  Result<Entry> compare_and_swap(const std::string& key, const Entry& next, const std::string& seen = {},
+                                 const Writes& also = {});
+  // These two see every confirmed write, and add nothing to etcd's log.
+  Result<Entry> read(const std::string& key);
+  Result<bool> has_value(const std::string& key);
 
   // The two steps of reading a member's answer to that.
   static Result<nlohmann::json> read_answer(const http::Client::Answer& answer);
