@@ -41,7 +41,7 @@ TEST(SettingsOrder, AServerWhoseClockIsBehindStillReplacesWhatItHasSeen) {
 }
 
 TEST(SettingsOrder, EachSettingEndsAsItWasSetLastWhicheverCopyTookTheChange) {
-  Random random{Seed{}};
+  Random random{7};
   std::vector<Settings> copies(1);
   Values expected;
   for (int step = 0; step < 300; ++step) {

@@ -75,7 +75,7 @@ TEST(Client, AStopEndsACallThatHangs) {
     stop.request_stop();
     return Response{.hold = 20s};
   });
-  EXPECT_FALSE(client_of(server).post_with({}, "/", "", 1min, stop.get_token()));
+  EXPECT_FALSE(post_for_status("http://" + server.address().to_string(), {}, "", 1min, stop.get_token()));
 }
 
 }  // namespace

@@ -6,7 +6,6 @@
 #include <nlohmann/json.hpp>
 
 #include "base/crypto/crypto.h"
-#include "origin/api/requests.h"
 #include "origin/api/settings_file.h"
 #include "platform/http/client.h"
 
@@ -134,19 +133,15 @@ void Webhook::wait_for_settings(std::unique_lock<std::mutex>& lock, const std::s
 // Each has a connection of its own, since messages are too rare to keep one.
 Result<> Webhook::deliver(const std::string& url, const WebhookMessage& message,
                           const std::stop_token& stop) const {
-  const WebhookUrl parts = split_url(url).value_or(WebhookUrl{});
   const std::int64_t time_s = std::time(nullptr);
   const http::Fields fields{{"Content-Type", "application/json"},
                             {"User-Agent", "mixcast"},
                             {"webhook-id", message.id},
                             {"webhook-timestamp", std::to_string(time_s)},
                             {"webhook-signature", sign_webhook(secret_, message, time_s)}};
-  return http::Client::open(parts.server, {})
-      .and_then([&](http::Client client) {
-        return client.post_with(fields, parts.target, message.body, kPatience, stop);
-      })
-      .and_then([](const http::Client::Answer& answer) -> Result<> {
-        if (answer.status / 100 != 2) return fail("HTTP status {}", answer.status);
+  return http::post_for_status(url, fields, message.body, kPatience, stop)
+      .and_then([](int status) -> Result<> {
+        if (status / 100 != 2) return fail("HTTP status {}", status);
         return {};
       });
 }

@@ -41,10 +41,7 @@ class Client {
   // After a failure the request may or may not have been carried out.
   Result<Answer> post(const std::string& path, const std::string& body, const std::string& authorization,
                       Duration patience);
-  // A stop makes it fail at once.
-  Result<Answer> post_with(const Fields& fields, const std::string& path, const std::string& body,
-                           Duration patience, const std::stop_token& stop = {});
-  // `patience` begins anew with each call of `progress`.
+  // `patience` begins anew with each call of `progress`. A stop makes it fail at once.
   Result<Answer> get(const std::string& path, std::size_t max_bytes, Duration patience,
                      const std::stop_token& stop, Progress progress = {});
 
@@ -54,5 +51,10 @@ class Client {
 
   std::unique_ptr<Connection> connection_;
 };
+
+// Posts as curl would, on a connection of its own, and returns the answer's status. `patience` is for the
+// answer alone. A stop makes it fail at once.
+Result<int> post_for_status(const std::string& url, const Fields& fields, const std::string& body,
+                            Duration patience, const std::stop_token& stop);
 
 }  // namespace mixcast::http

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "origin/failover/host/worker.h"
+#include "platform/os/system.h"
 
 namespace mixcast::standby {
 namespace {
@@ -13,6 +14,10 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr Duration kHeadStart = 150ms;  // Of each member over the next.
+// By default etcd keeps every revision until it is full, and a pair writes two a second. So whoever writes
+// a key for the hundredth time since the last compaction has etcd drop all but the newest revisions.
+constexpr std::int64_t kWritesPerCompaction = 100;
+constexpr std::int64_t kRevisionsKept = 2000;
 constexpr int kBase64 = sodium_base64_VARIANT_ORIGINAL;
 
 std::string to_base64(const std::string& bytes) {
@@ -86,8 +91,8 @@ class Etcd::Member {
   bool begin(std::shared_ptr<Race> race, std::size_t index, const std::string& method, const Json& request) {
     if (busy_.exchange(true)) return false;
     worker_.post([=, this](const std::stop_token&) {
-      Result<Json> answer = log_in().and_then([&] { return post(method, request); });
-      if (!answer) token_.clear();  // It may have expired.
+      Result<Json> answer = ask(method, request);
+      if (answer) compact_if_due(*answer);
       busy_ = false;
       const std::lock_guard lock{race->mutex};
       if (race->answer) return;
@@ -101,9 +106,38 @@ class Etcd::Member {
   }
 
  private:
+  // A token is kept through other failures, since a login slows a failover.
+  Result<Json> ask(const std::string& method, const Json& request) {
+    if (!token_.empty()) {
+      Result<Json> answer = post(method, request);
+      if (!token_.empty()) return answer;
+    }
+    return log_in().and_then([&] { return post(method, request); });
+  }
+
+  // On a connection of its own, so that no renewal waits for it.
+  void compact_if_due(const Json& answer) {
+    const std::int64_t written = number_at(answer, "/responses/0/response_put/header/revision");
+    const std::int64_t writes = number_at(answer, "/responses/1/response_range/kvs/0/version");
+    if (written <= kRevisionsKept || writes % kWritesPerCompaction != 0) return;
+    const std::string body = Json{{"revision", std::to_string(written - kRevisionsKept)}}.dump();
+    compactor_.post([this, body, token = token_](const std::stop_token&) {
+      const auto done = http::Client::open(url_, config_.tls).and_then([&](http::Client client) {
+        return client.post("/v3/kv/compaction", body, token, config_.patience);
+      });
+      if (done && done->status == 403 && !std::exchange(was_denied_, true))
+        warn(
+            "etcd does not let this user compact its history. Set ETCD_AUTO_COMPACTION_RETENTION=1, or etcd "
+            "fills up");
+    });
+  }
+
   Result<Json> post(const std::string& method, const Json& request) {
     const std::string body = request.dump(-1, ' ', false, Json::error_handler_t::replace);
-    return client_.post("/v3/" + method, body, token_, config_.patience).and_then(read_answer);
+    const auto answer = client_.post("/v3/" + method, body, token_, config_.patience);
+    // etcd's versions refuse an old token with various statuses, but with 503 only when there is no leader.
+    if (answer && answer->status != 200 && answer->status != 503) token_.clear();
+    return answer.and_then(read_answer);
   }
 
   Result<> log_in() {
@@ -117,6 +151,8 @@ class Etcd::Member {
   http::Client client_;
   std::string token_;
   std::atomic<bool> busy_ = false;
+  bool was_denied_ = false;  // Only for the compactor.
+  Worker compactor_;
   Worker worker_;
 };
 
