@@ -67,15 +67,15 @@ TEST(SettingsOrder, ARemovalHoldsAfterItsStampIsForgotten) {
   Settings backup;
   backup.set_webhook("kept", "http://ops.example.org/", kNoon);
   backup.set_webhook("removed", "http://ops.example.org/", kNoon);
-  Settings now = backup;
-  now.set_webhook("removed", std::nullopt, kNoon + 1s);
+  Settings latest = backup;
+  latest.set_webhook("removed", std::nullopt, kNoon + 1s);
   for (std::size_t i = 0; i < Settings::kMaxRemovals; ++i)
-    now.set_drained(std::to_string(i), false, kNoon + 2s);
-  now = merge(now, now);
+    latest.set_drained(std::to_string(i), false, kNoon + 2s);
+  latest = merge(latest, latest);
 
-  EXPECT_EQ(now.stamps.size(), Settings::kMaxRemovals + 1);
-  EXPECT_EQ(merge(backup, now).webhooks, now.webhooks);
-  EXPECT_EQ(merge(now, backup).webhooks, now.webhooks);
+  EXPECT_EQ(latest.stamps.size(), Settings::kMaxRemovals + 1);
+  EXPECT_EQ(merge(backup, latest).webhooks, latest.webhooks);
+  EXPECT_EQ(merge(latest, backup).webhooks, latest.webhooks);
 }
 
 TEST(SettingsOrder, CopiesWithoutStampsAreOrderedByTheirRevisions) {
