@@ -78,8 +78,10 @@ std::vector<Handout> handouts_for(const Identity& identity, const std::string& s
 void hand_out(std::vector<Handout> handouts, const Path& folder) {
   const Path copy = folder / "addresses.txt";
   const std::string table = table_of(handouts);
-  const Fd file{::open(copy.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600)};
-  if (!file || !write_all(file.get(), Bytes{table.begin(), table.end()}))
+  const Path draft = folder / "addresses.txt.new";  // A script may be reading the file.
+  const Fd file{::open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600)};
+  if (!file || !write_all(file.get(), Bytes{table.begin(), table.end()}) ||
+      ::rename(draft.c_str(), copy.c_str()) != 0)
     warn(fail_errno("cannot write {}", copy.string()).value());
   if (stdout_is_a_log()) {
     std::erase_if(handouts, [](const Handout& handout) { return !handout.secret.empty(); });
