@@ -6,8 +6,8 @@ import { connect } from "node:net";
 import { dirname, join } from "node:path";
 import { describe, it } from "node:test";
 
-import { Api, PNG } from "./api.mjs";
-import { Show, until } from "./harness.mjs";
+import { Api, PNG, Receiver } from "./api.mjs";
+import { Show, sleep, until } from "./harness.mjs";
 import { Pair } from "./pair.mjs";
 
 const story = (name, body) =>
@@ -70,6 +70,18 @@ describe("a confirmed change", { concurrency: 3 }, () => {
       await keyOf(api);
       assert.deepEqual([(await api.get("page")).title, await api.get("poster")], ["The final", PNG]);
     }
+  });
+
+  story("keeps a server that was away from posting to a deleted webhook", async (show, pair, at) => {
+    const first = await start(pair, 0);
+    const receiver = await Receiver.start(show, first);
+    await start(pair, 1);
+    await pair.servers[1].stop("SIGKILL");
+    writeFileSync(at("data1/api/webhook-test.json"), JSON.stringify([{ id: "waiting", body: "{}" }]));
+    await insist(first, "DELETE", "webhooks/test");
+    assert.deepEqual(await (await start(pair, 1)).get("webhooks"), { webhooks: [] });
+    await sleep(300);
+    assert.deepEqual(receiver.attempts.filter(({ headers }) => headers["webhook-id"] === "waiting"), []);
   });
 
   // Release 45bcb271 wrote these files and entries, and gave these answers.

@@ -151,6 +151,7 @@ class Director {
     PageDetails shown = now->page;
     if (page_.has_begun()) shown.starts_at.clear();
     if (options_.page.past.window > 0s && options_.page.web.listen) shown.past_port = page_.port();
+    tracker.revoke_edges(now->settings.revoked_edges);
     tracker.tell_edges(
         {2 * now->settings.revision + int{acts}, now->settings.drained_edges, page_documents_.write(shown)});
   }

@@ -32,7 +32,9 @@ Result<std::unique_ptr<Station>> Station::open(const BroadcastOptions& options, 
                                      .page = {options.page.title, options.page.starts_at, poster},
                                      .stream_key = identity.stream_key,
                                      .etcd = options.origin.standby.etcd,
-                                     .key = identity.key});
+                                     .key = identity.key,
+                                     .has_key_flag = !options.stream_key.empty(),
+                                     .server = identity.link.trackers.front()});
   });
   if (!store) return fail("{}", store.error());
   auto events = api::EventStore::open({options.origin.data, options.origin.standby.etcd, identity.key,
@@ -74,7 +76,7 @@ Station::~Station() {
 void Station::note_start(const std::string& page_link) {
   controls_.phase = api::Phase::kOpen;
   if (!std::exchange(has_started_, true)) {
-    controls_.webhooks.follow(controls_.store->now()->settings.webhooks);
+    controls_.webhooks.follow(controls_.store->now()->settings.webhooks, std::nullopt);
     controls_.store->start(std::bind_front(&Station::follow, this));
     controls_.events->start(std::bind_front(&Station::tell_of_close, this));
   }
@@ -164,7 +166,7 @@ void Station::move_on() {
 
 void Station::follow(const api::Snapshot& now) {
   std::unique_lock lock{webhooks_mutex_};
-  controls_.webhooks.follow(now.settings.webhooks);
+  controls_.webhooks.follow(now.settings.webhooks, now.current_at);
   lock.unlock();
   if (std::exchange(stream_key_, now.stream_key) == now.stream_key) return;
   controls_.ingest.set_key(stream_key_, now.key_checked_at).or_else(warn);
