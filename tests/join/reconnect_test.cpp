@@ -101,6 +101,42 @@ TEST_P(Reconnect, TheExportHasAllThatEitherServerGotAndNamesNothing) {
   }
 }
 
+// The same stream, with the continuity counters of one PID turned so that they end at `last`.
+Bytes counted_up_to(Bytes stream, int pid, int last) {
+  for (std::size_t end = stream.size(); end > 0; end -= kTsPacketBytes) {
+    const ByteSpan bytes = ByteSpan{stream}.first(end).last(kTsPacketBytes);
+    if (TsPacket{bytes}.pid() == pid) bytes[3] = (bytes[3] & 0xf0) | (last-- & 15);
+  }
+  return stream;
+}
+
+// A new connection counts from 0, which looks like no jump after 15, and like a repeat after 0. Where the
+// counters stop depends on the encoder's bytes.
+TEST_P(Reconnect, NamesNothingWhereverTheContinuityCountersStop) {
+  const Bytes first = by_rtmp(encode({.audio = GetParam()}), 0);
+  const Bytes second = by_rtmp(encode({.picture = "testsrc=s=160x90:r=25", .audio = GetParam()}), 0);
+  constexpr std::array kStops{15, 0, 7};
+  for (int round = 0; round < 54; ++round) {
+    const std::map<int, int> stops{
+        {kVideoPid, kStops[round % 3]}, {kSoundPid, kStops[round / 3 % 3]}, {kPatPid, kStops[round / 9 % 3]}};
+    const std::array<std::size_t, 2> ends{round < 27 ? 402U : 601U, 601};
+    const auto input = [&](int server) {
+      Bytes stream = first_pes_packets(first, ends[server]);
+      for (const auto& [pid, last] : stops) stream = counted_up_to(std::move(stream), pid, last);
+      std::vector<Cut> cuts = cuts_of(stream);
+      std::ranges::copy(cuts_of(second, 15s), std::back_inserter(cuts));
+      return cuts;
+    };
+    Servers servers;
+    servers.act(input(0));
+    servers.stand_by(input(1));
+    const Servers::Export result = servers.exported();
+    EXPECT_FALSE(result.named) << round;
+    const Bytes sent = join({first_pes_packets(first, ends[1]), second});
+    EXPECT_TRUE(essence_of(result.stream, false) == essence_of(sent, false)) << round;
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(, Reconnect, ::testing::Values(kNoise, "anullsrc=r=48000:cl=mono"),
                          [](const auto& each) { return each.index == 0 ? "Noise" : "Silence"; });
 

@@ -296,6 +296,12 @@ TEST_F(LoopedSound, WithTwoMuxersOnlyWhatTheSeamRepeatsIsLeftOut) {
       const std::size_t once = 3 * sound(prompt) + (kRounds - 3) * sound(tardy);
       // Over RTMP nothing proves which round it is, so the other muxer may begin one round early.
       EXPECT_GE(track(exported, kSoundPid).size(), once - (sound(prompt) - sound(tardy))) << seam;
+      // At a round's first picture the join is exact, and there is nothing to name.
+      if (remuxed && seam == 3 * kLength + 1) {
+        EXPECT_EQ(track(exported, kSoundPid).size(), once);
+        EXPECT_TRUE(track(exported, kVideoPid) == track(given, kVideoPid));
+        continue;
+      }
       EXPECT_TRUE(remuxed ? named : track(exported, kSoundPid).size() >= once) << remuxed << " " << seam;
       EXPECT_TRUE(seam != 3 * kLength + 25 || track(exported, kSoundPid).size() == once) << remuxed;
     }

@@ -136,11 +136,19 @@ void PictureIndex::add_packet(const TsPacket& packet, Duration born) {
   for (const AccessUnit& unit : reading.begun) begin_picture(unit, born);
   for (const AccessUnit& unit : reading.finished) finish(pictures_, unit);
   if (begins_connection(packet) && !reading.begun.empty()) pictures_.back().reconnects = true;
-  if (reading.follows_gap && packet.random_access()) {
-    for (auto& [pid, track] : others_) track.restarts = true;
+  if (packet.random_access()) {
+    note_keyframe(packet, reading);
   } else if (reading.follows_gap && !pictures_.empty()) {
     const bool is_before = !reading.begun.empty() && pictures_.size() > 1;
     pictures_.end()[is_before ? -2 : -1].lost_packets = true;
+  }
+}
+
+// A new encoder begins with a keyframe. But in one restart of eight, the video's counter happens to go on.
+void PictureIndex::note_keyframe(const TsPacket& video, const PacketReading& reading) {
+  for (auto& [pid, track] : others_) {
+    track.restarts |= reading.follows_gap;
+    track.restarts_at_zero |= video.counter() == 0 && pat_counter_ == 0;
   }
 }
 
@@ -165,12 +173,13 @@ void PictureIndex::add_other(const TsPacket& packet, const PacketReading& readin
   if (packet.payload().empty()) return;
   const bool follows_loss = track.losses.follows_loss(packet);
   if (follows_loss) mark_lack_from(track.position);
+  const bool counts_from_zero = packet.starts_unit() && packet.counter() == 0;
+  track.restarts |= std::exchange(track.restarts_at_zero, false) && counts_from_zero;
   const bool restarts = std::exchange(track.restarts, false);
   if (restarts) track.next_dts.reset();
   if (!restarts && follows_loss && !pictures_.empty()) {
     const bool is_first = !std::exchange(pictures_.back().lost_packets, true);
-    loss_may_be_restart_ =
-        (is_first || loss_may_be_restart_) && packet.starts_unit() && packet.counter() == 0;
+    loss_may_be_restart_ = (is_first || loss_may_be_restart_) && counts_from_zero;
   }
   if (packet.starts_unit()) track.position = reading.index * kPacket;
   if (reading.kind != ElementaryStream::Kind::kAudio || pictures_.empty()) return;

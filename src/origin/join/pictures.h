@@ -75,6 +75,8 @@ class PictureIndex {
     std::int64_t position = 0;  // Of its latest PES packet.
     PesLosses losses;
     bool restarts = false;  // Another encoder has begun since.
+    bool restarts_at_zero =
+        false;  // One has, if this track also counts from 0, like the tables and the video.
     std::optional<std::int64_t> next_dts;
     std::int64_t unit_position = 0;  // Of the one with its latest whole frame.
   };
@@ -83,6 +85,7 @@ class PictureIndex {
   void read_again(int video_pid);
   void add_packet(const TsPacket& packet, Duration born);
   [[nodiscard]] bool begins_connection(const TsPacket& video);
+  void note_keyframe(const TsPacket& video, const PacketReading& reading);
   void excuse_restart(const TsPacket& video);
   void add_other(const TsPacket& packet, const PacketReading& reading);
   void begin_picture(const AccessUnit& unit, Duration born);
