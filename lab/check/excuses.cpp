@@ -23,6 +23,7 @@ std::vector<Span> intersect(const std::vector<Span>& first, const std::vector<Sp
 }
 
 std::vector<Span> trackerless(const RunFacts& facts) {
+  if (facts.tracker_outages.empty()) return {};  // The only tracker is the origin's own.
   std::vector<Span> outages{{Duration::zero(), facts.duration}};
   for (const auto& of_tracker : facts.tracker_outages) outages = intersect(outages, of_tracker);
   return outages;

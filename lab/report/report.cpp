@@ -27,10 +27,10 @@ Json promises(const Tally& tally, const Counts& total) {
     counts[std::string{kPromiseNames[i]}] = tally.violations.count(static_cast<Promise>(i));
   }
   const double calm_retries = ratio(total[Count::kJoinersRetriedInCalm], total[Count::kJoiners]);
+  const bool held = tally.violations.none() && tally.traffic.neighbors_max <= kMaxNeighbors;
   return {{"violations", counts},
-          {"promises_held", tally.violations.none()},
-          {"figures_count", tally.violations.none() && tally.traffic.neighbors_max <= kMaxNeighbors &&
-                                calm_retries <= kMaxRetryShare},
+          {"promises_held", held},
+          {"figures_count", held && calm_retries <= kMaxRetryShare},
           {"retry_later_share", ratio(total[Count::kJoinersRetried], total[Count::kJoiners])},
           {"retry_later_share_calm", calm_retries}};
 }

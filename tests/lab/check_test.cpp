@@ -255,6 +255,13 @@ TEST_F(Smooth, CatchesAViewerThatDoesNotStartWhileATrackerIsUp) {
   EXPECT_EQ(broken(), "");
 }
 
+TEST_F(Smooth, CatchesAViewerThatDoesNotStartWhereTheOriginIsTheOnlyTracker) {
+  omit(0, 149);
+  for (const Duration at : {3s, 6s, 9s, 12s}) add(at, Retry{1s});
+  facts.tracker_outages.clear();
+  EXPECT_EQ(broken(), "smooth");
+}
+
 TEST_F(Smooth, CatchesAViewerThatExits) {
   add(5s, Change::kExited);
   EXPECT_EQ(broken(), "smooth");
