@@ -4,7 +4,7 @@
 
 **Cause.** A rung was known only by its height. FFmpeg scales every frame back to the size of its first.
 
-**Fix.** The rungs' names are written into the PMT (`media/rung_label.h`), and labelled rungs keep their order. A keyframe of a new size starts a new FFmpeg, and the old one delivers its last frames first. To kill the old one, as at a jump of the timestamps, would lose about five pictures at each change.
+**Fix.** The rungs' names are written into the PMT (`media/rung_label.h`), and labelled rungs keep their order. A keyframe of a new size starts a new FFmpeg, and the old one delivers its last frames first. To kill the old one would lose about five pictures at each change.
 
 **Test.** `LadderSplitter.LabelledRungsKeep…`, `Merging.TheTablesNameTheRungs` and `RungMerger.EachSizeGoesWhole…`.
 

@@ -125,6 +125,19 @@ TEST_F(Merging, NoStallHoldsTheSourceForOverASecond) {
   EXPECT_EQ(numbers(kVideoPid), ranges({{0, 52}}));
 }
 
+TEST_F(Merging, TimestampsThatBeginAgainCostTheRungNothing) {
+  run(75, 5);
+  const RungMerger::Work work = merger.add_source(now, picture(0, 2, source_counter));
+  EXPECT_FALSE(work.begins_anew);
+  ASSERT_EQ(work.successors.size(), 1);
+  for (; transcoded < 75; ++transcoded) merger.add_transcoded(picture(transcoded, 0, rung_counter));
+  merger.switch_transcoder();
+  sent = 1;
+  transcoded = 0;
+  run(40, 5);
+  EXPECT_EQ(numbers(kRungPid), ranges({{0, 75}, {0, 28}}));
+}
+
 TEST_F(Merging, TheTablesNameTheRungs) {
   run(30, 5);
   ProgramTables tables;
@@ -159,6 +172,7 @@ TEST_F(Merging, ANewTrackDoesNotOvertakeItsTables) {
   std::ignore = merger.add_source(now, new_track_for(source));
   run(30, 5);
   EXPECT_TRUE(names_new_track_in_time(out));
+  EXPECT_EQ(starts, 1);
 }
 
 TEST(KeyframeAligner, ANewTrackDoesNotOvertakeItsTables) {

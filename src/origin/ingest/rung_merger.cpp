@@ -69,8 +69,8 @@ std::optional<std::string> RungMerger::refusal() const {
 void RungMerger::follow_tables() {
   const ProgramTables& tables = source_.tables();
   layout_.reset();
-  worked_.reset();
-  if (refusal() || tables.first(Kind::kVideo) == nullptr) return;
+  if (refusal()) return worked_.reset();
+  if (tables.first(Kind::kVideo) == nullptr) return;
   std::vector<ProgramMap> programs{tables.main()};
   int pid = kFirstRungPid;
   const auto free_pid = [&] {
@@ -108,11 +108,12 @@ void RungMerger::note_picture(const AccessUnit& picture, Work& work) {
                       kTsTicksPerSecond};
   if (pictures_ > 0 && step > 0s && step <= 200ms) frame_time_ += (step - frame_time_) / pictures_;
   pictures_ = std::min(pictures_ + 1, kRecentPictures);
-  if (picture.jumps) worked_.reset();
+  const bool breaks = picture.jumps || picture.pid != worked_pid_;
+  if (breaks && !picture.keyframe) worked_.reset();
   if (!picture.keyframe) return;
   const auto format = source_.parameter_sets(picture.pid)->format();
   const std::pair size = format ? std::pair{format->width, format->height} : size_;
-  if (std::exchange(size_, size) == size && worked_) return;
+  if (std::exchange(size_, size) == size && worked_ && !breaks) return;
 
   if (worked_) {
     add_work(picture.pes_packet(), work);
@@ -122,6 +123,8 @@ void RungMerger::note_picture(const AccessUnit& picture, Work& work) {
     work = {.begins_anew = true};
   }
   worked_ = picture.pes_packet();
+  worked_pid_ = picture.pid;
+  held_[place].picture = {picture.pts, picture.dts, true, true};
   ProgramMap program{
       1, source_.tables().main().pmt_pid, picture.pid, {*source_.tables().first(Kind::kVideo)}};
   int counter = 0;
@@ -132,7 +135,7 @@ void RungMerger::note_picture(const AccessUnit& picture, Work& work) {
 void RungMerger::add_work(PacketIndex end, Work& work) {
   for (; worked_ && *worked_ < end; ++*worked_) {
     const Held& held = held_[held_.size() - (source_.packets() - *worked_)];
-    if (TsPacket{held.bytes}.pid() == source_.video_pid()) append(newest(work), held.bytes);
+    if (TsPacket{held.bytes}.pid() == worked_pid_) append(newest(work), held.bytes);
   }
 }
 
@@ -217,7 +220,8 @@ void RungMerger::write_tables(const std::shared_ptr<const Layout>& layout, Bytes
 void RungMerger::write_picture(const Held& first, const Picture& picture, Bytes& out) {
   // Half a frame, since timestamps may be rounded.
   const std::int64_t slack = frame_time_ * kTsTicksPerSecond / 2s;
-  write_rungs(picture.keyframe ? picture.pts : picture.dts + reordering_ + slack, false, *first.layout, out);
+  const std::int64_t until = picture.keyframe ? picture.pts : picture.dts + reordering_ + slack;
+  write_rungs(picture.is_first ? std::nullopt : std::optional{until}, false, *first.layout, out);
   if (std::exchange(tables_due_, false) || picture.keyframe) write_tables(first.layout, out);
   append(out, first.bytes);
   if (!picture.keyframe) return;
@@ -230,12 +234,13 @@ void RungMerger::write_picture(const Held& first, const Picture& picture, Bytes&
   write_rungs(picture.pts + 1, true, *first.layout, out);
 }
 
-void RungMerger::write_rungs(std::int64_t until, bool with_keyframe, const Layout& layout, Bytes& out) {
+void RungMerger::write_rungs(std::optional<std::int64_t> until, bool with_keyframe, const Layout& layout,
+                             Bytes& out) {
   for (std::size_t rung = 0; is_on_air() && rung < rungs_.size(); ++rung) {
     const int pid = layout.video_pids[rung];
     for (std::deque<AccessUnit>& waiting = rungs_[rung]; !waiting.empty(); waiting.pop_front()) {
       const AccessUnit& picture = waiting.front();
-      if (ticks_between(picture.pts, until) <= 0 || (picture.keyframe && !with_keyframe)) break;
+      if ((until && ticks_between(picture.pts, *until) <= 0) || (picture.keyframe && !with_keyframe)) break;
       // With the source's delay for B-frames, the DTS goes on evenly through a switch.
       const PesBuffer::Stamps stamps{picture.pts, picture.pts - reordering_};
       append_pes(out, pid, counters_[pid],

@@ -24,7 +24,7 @@ class RungMerger {
   struct Work {
     Bytes packets;
     bool begins_anew = false;  // It needs a new transcoder.
-    // A transcoder keeps its first sizes. So each new size has another, and the one before it is to finish.
+    // Each new size, timeline or PID has a transcoder of its own, and the one before it is to finish.
     std::vector<Bytes> successors;
   };
 
@@ -55,6 +55,7 @@ class RungMerger {
     std::int64_t pts = 0;
     std::int64_t dts = 0;
     bool keyframe = false;
+    bool is_first = false;  // Of a transcoder.
   };
   // The ladder's tables, and the PIDs that the rungs have in them.
   struct Layout {
@@ -77,7 +78,7 @@ class RungMerger {
   void write_tables(const std::shared_ptr<const Layout>& layout, Bytes& out);
   void write_picture(const Held& first, const Picture& picture, Bytes& out);
   // Their pictures that are to be shown before `until`. Only the first may be a keyframe, if so told.
-  void write_rungs(std::int64_t until, bool with_keyframe, const Layout& layout, Bytes& out);
+  void write_rungs(std::optional<std::int64_t> until, bool with_keyframe, const Layout& layout, Bytes& out);
   [[nodiscard]] bool rungs_have_keyframe(std::int64_t pts) const;
   void drop_before_keyframe(std::int64_t pts);
 
@@ -90,7 +91,8 @@ class RungMerger {
   int version_ = 0;
   std::deque<Held> held_;
   std::optional<PacketIndex> worked_;  // The next packet for the transcoder, if there is one.
-  std::int64_t last_time_ = 0;         // Of the source's latest picture.
+  int worked_pid_ = 0;
+  std::int64_t last_time_ = 0;  // Of the source's latest picture.
   Duration frame_time_ = 40ms;
   Duration hold_{};
   int pictures_ = 0;
