@@ -11,6 +11,7 @@ namespace mixcast::lab {
 namespace {
 
 constexpr int kMaxNeighbors = 20;
+constexpr Duration kNeverStarted = 60s;  // The last bin of a histogram of starts.
 constexpr double kMaxRetryShare = 0.01;
 
 Json what_ran(const RunFacts& facts) {
@@ -31,6 +32,7 @@ Json promises(const Tally& tally, const Counts& total) {
   return {{"violations", counts},
           {"promises_held", held},
           {"figures_count", held && calm_retries <= kMaxRetryShare},
+          {"never_played", tally.first_play.count_from(kNeverStarted)},
           {"retry_later_share", ratio(total[Count::kJoinersRetried], total[Count::kJoiners])},
           {"retry_later_share_calm", calm_retries}};
 }

@@ -17,7 +17,12 @@ TEST(FullEdge, RefusesJoinersAndServesThoseWhoWatch) {
       event = [{at_s = 2, over_s = 16, action = 'join', share = 0.9}])",
              .own_delays = true});
 
-  EXPECT_TRUE(mesh.kept_promises());
+  // The edge has room for half of them. Each of the others breaks promise 3 once, and nobody else may.
+  for (const auto& [promise, count] : mesh.report().at("violations").items())
+    EXPECT_EQ(count, promise == "smooth" ? mesh.figure("never_played") : 0) << promise;
+  EXPECT_LE(mesh.figure("never_played"), 30);
+  EXPECT_EQ(mesh.figure("waited_with_room_s"), 0);
+  EXPECT_GT(mesh.figure("long_stretches"), 0);
   EXPECT_NEAR(mesh.figure("retry_later_share"), 0.5, 0.2);
 }
 
