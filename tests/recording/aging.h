@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "origin/archive/archive.h"
+#include "origin/archive/freed_room.h"
 #include "origin/archive/old_formats.h"
 #include "origin/export/recording.h"
 #include "tests/support/footage.h"
@@ -46,6 +47,7 @@ class Shows : public ::testing::Test {
   // Each begins as a start does.
   [[nodiscard]] bool give_way() const {
     note_ordinals(data);
+    FreedRoom::of(data).note_shown();
     Disk real;
     return Retention{.oldest_gives_way = true}.give_way(data, 1, real);
   }
