@@ -79,10 +79,13 @@ TEST_F(Kept, WhatAnExportEndsWithIsMissedIfItGoesMeanwhile) {
     EXPECT_TRUE(recording.play([](const Segment&) { return Result<>{}; }));
     return !recording.holes().empty();
   };
-  EXPECT_TRUE(misses({}, [&] { std::filesystem::resize_file(file, 0); }));
-  EXPECT_TRUE(misses({}, [&] { std::filesystem::remove(file); }));
-  EXPECT_TRUE(misses({.to = "0:06"}, [&] { remove_kept(file); }));
-  EXPECT_FALSE(misses({}, [&] { remove_kept(file); })) << "the newest seconds have been published since";
+  // An export holds its files open, so only what is emptied is gone for it.
+  const auto empty = [&] { std::filesystem::resize_file(file, 0); };
+  EXPECT_TRUE(misses({}, empty));
+  EXPECT_TRUE(misses({}, [&] { empty(), std::filesystem::remove(file); }));
+  EXPECT_TRUE(misses({.to = "0:06"}, [&] { empty(), remove_kept(file); }));
+  EXPECT_FALSE(misses({}, [&] { empty(), remove_kept(file); }))
+      << "the newest seconds have been published since";
 }
 
 TEST_F(Kept, AnOldShowThatWasOnlyKeptGivesWayBeforeTheNext) {

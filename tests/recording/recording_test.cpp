@@ -108,6 +108,8 @@ TEST_F(Recorded, NoticesWhatIsPrunedFromUnderIt) {
   store(term(1, 0, 50));
   store(term(2, 50, 100));
   Recording recording = open();
+  std::filesystem::resize_file(list_chunks(folder)->back(),
+                               0);  // As on a full disk. The export holds it open.
   std::filesystem::remove(list_chunks(folder)->back());
   EXPECT_TRUE(recording.play([](const Segment&) { return Result<>{}; }));
   EXPECT_THAT(recording.holes(), ElementsAre(HasSubstr("pruned")));

@@ -1,5 +1,7 @@
 // Neither a power cut nor retention may take input that an export needs.
 
+#include <fstream>
+
 #include "origin/archive/freed_room.h"
 #include "origin/archive/kept/redundancy.h"
 #include "tests/recording/kept.h"
@@ -108,6 +110,32 @@ TEST_F(Spool, WhatTwoServersHaveKeptOfOneTimeCountsOnce) {
   }
   ASSERT_TRUE(prune_archive(folder, 700'000, Zeros::kLeaveOut));
   EXPECT_GE(archive_bytes(folder) + size_of(files().at(0)), 700'000);
+}
+
+TEST_F(Spool, APruneDuringAnExportTakesNothingFromIt) {
+  start(true);
+  for (int from = 0; from < 500; from += kGop) store(from, from + kGop);
+  Recording recording = Recording::open(folder).value();
+  for (const std::uint64_t keep_bytes : {500'000, 1}) {
+    ASSERT_TRUE(prune_archive(folder, keep_bytes));
+    std::size_t bytes = 0;
+    ASSERT_TRUE(recording.play([&](const Segment& clip) { return bytes += clip.media.size(), Result<>{}; }));
+    EXPECT_EQ(bytes, show.starts[500]);
+  }
+  EXPECT_THAT(recording.holes(), IsEmpty());
+}
+
+TEST_F(Spool, WhatGivesWayFreesItsRoomThoughAReaderHoldsItButSparesALinkedBackup) {
+  start(true);
+  for (int from = 0; from < 100; from += kGop) store(from, from + kGop);
+  const std::vector<Path> chunks = list_chunks(folder).value();
+  std::ifstream reader{chunks[0]};
+  fs::create_hard_link(chunks[1], scratch / "backup");
+  const std::size_t bytes = size_of(chunks[1]);
+  ASSERT_TRUE(Retention{.oldest_gives_way = true}.give_way(folder, size_of(chunks[0]) + bytes, disk));
+  EXPECT_EQ(list_chunks(folder)->size(), 2);
+  EXPECT_EQ(reader.peek(), EOF);
+  EXPECT_EQ(size_of(scratch / "backup"), bytes);
 }
 
 TEST_F(Spool, InputNearASeamIsNoMereRepeat) {

@@ -242,11 +242,15 @@ Chunk parse_chunk(ByteView bytes, std::optional<Salt> salt, SegmentId synced) {
 }
 
 Result<Chunk> read_chunk(const Path& path, SegmentId synced) {
+  const Fd file{::open(path.c_str(), O_RDONLY | O_CLOEXEC)};
+  if (!file) return fail_errno("cannot open {}", path.string());
+  return read_chunk(file, path, synced);
+}
+
+Result<Chunk> read_chunk(const Fd& file, const Path& path, SegmentId synced) {
   constexpr std::size_t kMostBytes = 4 * kChunkBytes;
   const auto salt = salt_in_name(path);
   if (!salt) return fail("{}", salt.error());
-  const Fd file{::open(path.c_str(), O_RDONLY | O_CLOEXEC)};
-  if (!file) return fail_errno("cannot open {}", path.string());
   const Pages pages = read_pages(file, 0, kMostBytes + 1);
   errno = pages.error;
   if (pages.error != 0) return fail_errno("cannot read {}", path.string());

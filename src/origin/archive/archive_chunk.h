@@ -57,6 +57,8 @@ Bytes encode_commit(std::span<const Segment> segments, Salt salt, std::size_t of
 Chunk parse_chunk(ByteView bytes, std::optional<Salt> salt, SegmentId synced = -1);
 // A page that the disk refuses is damage like any other. It fails if the disk refuses all of the file.
 Result<Chunk> read_chunk(const Path& path, SegmentId synced = -1);
+// Of a file that was opened under that name.
+Result<Chunk> read_chunk(const Fd& file, const Path& path, SegmentId synced);
 // Visits the readable records from `offset` on, each with its own offset, until `visit` returns false. It
 // reads little more of the file than those.
 Result<> read_records(const Path& path, std::size_t offset,

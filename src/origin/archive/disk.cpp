@@ -37,6 +37,16 @@ bool is_there(const Path& path) {
   return ::access(path.c_str(), F_OK) == 0 || (errno != ENOENT && errno != ENOTDIR);
 }
 
+void free_room_of(std::span<const Path> files, const std::function<void()>& remove) {
+  std::vector<Fd> opened;
+  for (const Path& file : files) opened.emplace_back(::open(file.c_str(), O_WRONLY | O_CLOEXEC));
+  remove();
+  for (const Fd& file : opened) {
+    struct stat status {};
+    if (fstat(file.get(), &status) == 0 && status.st_nlink == 0) std::ignore = ftruncate(file.get(), 0);
+  }
+}
+
 bool create_folders(const Path& folder, Disk& disk) {
   Path partial;
   for (const Path& name : folder) {

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <functional>
 #include <optional>
+#include <span>
 
 #include "platform/os/system.h"
 
@@ -24,6 +26,9 @@ class Disk {
 
 // False only if the disk says that it is not. One that cannot tell fails the read that follows.
 [[nodiscard]] bool is_there(const Path& path);
+
+// Calls `remove`, and frees the room of those files that are then gone, also while a reader has them open.
+void free_room_of(std::span<const Path> files, const std::function<void()>& remove);
 
 // Makes the name of every level durable, also of those that exist: whoever made them need not have.
 [[nodiscard]] bool create_folders(const Path& folder, Disk& disk);

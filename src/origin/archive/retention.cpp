@@ -137,7 +137,9 @@ std::uint64_t remove_oldest(const Path& folder, Files files, std::uint64_t bytes
     doomed.insert(file);
     freed += file->bytes;
   }
-  remove_chunks(folder, files, doomed).or_else(warn);
+  std::vector<Path> paths;
+  std::ranges::transform(doomed, std::back_inserter(paths), &ChunkFile::path);
+  free_room_of(paths, [&] { remove_chunks(folder, files, doomed).or_else(warn); });
   for (const ChunkFile* file : doomed) freed -= is_there(file->path) ? file->bytes : 0;
   return freed;
 }

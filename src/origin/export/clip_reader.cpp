@@ -1,5 +1,7 @@
 #include "origin/export/clip_reader.h"
 
+#include <fcntl.h>
+
 #include "origin/archive/kept/files.h"
 
 namespace mixcast {
@@ -7,23 +9,43 @@ namespace {
 
 // At a seam, each of two takes may cross from one file to the next.
 constexpr std::size_t kMostLoaded = 5;
+// All of an archive with a --keep-mb of up to 2,000. Beyond that, an export is far quicker than the stream.
+constexpr std::size_t kMostHeld = 128;
 
 }  // namespace
 
-Result<std::optional<Segment>> ClipReader::read(const Clip& clip) {
-  if (!files_.contains(0)) {
-    auto listed = list_archive(folder_);
-    if (!listed) return fail("{}", listed.error());
-    files_[0] = std::move(*listed);
+Result<> ClipReader::list_segments() {
+  if (files_.contains(0)) return {};
+  return list_archive(folder_).map([&](std::vector<ChunkFile> files) { files_[0] = std::move(files); });
+}
+
+void ClipReader::hold(std::span<const Clip> clips) {
+  if (!list_segments()) return;  // read() says so.
+  for (const Clip& clip : clips) {
+    const auto files = files_around(clip);
+    if (files.empty() || held_.contains(files.back().path.native())) continue;
+    if (held_.size() == kMostHeld) return;
+    held_[files.back().path.native()] =
+        std::make_shared<Fd>(::open(files.back().path.c_str(), O_RDONLY | O_CLOEXEC));
   }
+}
+
+Result<Chunk> ClipReader::read_file(const Path& path) const {
+  const auto held = held_.find(path.native());
+  // What gives way on a full disk is emptied.
+  const bool is_held = held != held_.end() && ::lseek(held->second->get(), 0, SEEK_END) > 0;
+  return is_held ? read_chunk(*held->second, path, kAllSynced) : read_chunk(path, kAllSynced);
+}
+
+Result<std::optional<Segment>> ClipReader::read(const Clip& clip) {
+  if (const auto listed = list_segments(); !listed) return fail("{}", listed.error());
   Result<std::optional<Segment>> outcome;
   for (const ChunkFile& file : files_around(clip)) {
     const auto last = last_numbers_.find(file.path.native());
     if (last != last_numbers_.end() && last->second < clip.segment) continue;
     const Result<Chunk>& chunk = load(file);
     if (!chunk) {
-      const bool is_gone =
-          clip.stretch == 0 ? ::access(file.path.c_str(), F_OK) != 0 : was_removed(file.path);
+      const bool is_gone = clip.stretch == 0 ? !is_there(file.path) : was_removed(file.path);
       if (!is_gone) outcome = fail("{}", chunk.error());
       continue;
     }
@@ -56,8 +78,8 @@ const Result<Chunk>& ClipReader::load(const ChunkFile& file) {
     loaded_.splice(loaded_.begin(), loaded_, found);
   } else {
     if (loaded_.size() == kMostLoaded) loaded_.pop_back();
-    Result<Chunk> chunk = read_chunk(file.path, kAllSynced);
-    if (!chunk) chunk = read_chunk(file.path, kAllSynced);  // A disk's errors may pass.
+    Result<Chunk> chunk = read_file(file.path);
+    if (!chunk) chunk = read_file(file.path);  // A disk's errors may pass.
     loaded_.emplace_front(file.path, std::move(chunk));
   }
   return loaded_.front().second;

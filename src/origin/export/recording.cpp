@@ -151,6 +151,7 @@ Result<Recording> Recording::open(const Path& folder, const Excerpt& excerpt) {
   if (!range) return fail("{}", range.error());
 
   recording.choose(list, *range);
+  recording.reader_.hold(recording.playlist_);
   excerpt.event.empty() ? recording.name_overrun(catalog)
                         : recording.name_input_beside(excerpt, list, *range, catalog);
   recording.name_absent_standby();

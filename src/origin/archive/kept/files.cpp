@@ -128,7 +128,7 @@ std::uint64_t give_up(const Path& data, std::uint64_t bytes, const std::function
   for (auto each = oldest_first.begin(); each != oldest_first.end() && freed < bytes; ++each) {
     std::error_code gone;
     const std::uint64_t size = std::filesystem::file_size(each->second, gone);
-    if (!gone) give_up_kept(each->second, each->second);
+    if (!gone) free_room_of({&each->second, 1}, [&] { give_up_kept(each->second, each->second); });
     if (!gone && !is_there(each->second)) freed += size;
   }
   return freed;
