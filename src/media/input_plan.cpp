@@ -54,7 +54,6 @@ Result<InputPlan> InputPlan::take_from(std::vector<std::string>& words) {
     plan.languages.push_back(words[1]);
   for (; words.size() >= 2 && words[0] == "rung"; words.erase(words.begin(), words.begin() + 2))
     plan.rung_names.push_back(words[1]);
-  if (plan.rung_names.size() != plan.renditions.size() + 1) plan.rung_names = plan.default_rung_names();
   return plan;
 }
 

@@ -23,7 +23,8 @@ Transcoder::Transcoder(const InputPlan& plan, Sink sink)
     : renditions_(plan.renditions),
       sink_(std::move(sink)),
       wakeup_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
-      merger_(plan.rung_names) {}
+      merger_(plan.rung_names.size() == renditions_.size() + 1 ? plan.rung_names
+                                                               : plan.default_rung_names()) {}
 
 Transcoder::~Transcoder() {
   const std::lock_guard lock{mutex_};
