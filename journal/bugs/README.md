@@ -309,3 +309,40 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [A disk that was lost in mid-event exported with a remark, and succeeded](witnesses-not-heeded.md)
 - [A pair's export succeeded though a trace of a lost disk's segments was left](witnesses-word-forgotten.md)
 - [An export guessed between a wrong clock and a second showing](wrong-clock-or-second-showing.md)
+- [A request that was given up undid a later one](abandoned-request-comes-back.md)
+- [Audio that joined a ladder came before the tables that name it](audio-overtook-its-tables.md)
+- [One unreadable sector cost a whole chunk, and was never mended](bad-sector-was-never-mended.md)
+- [The control room stored a wrong start, and copied a replaced key](control-room-sent-what-nobody-meant.md)
+- [`--oldest-gives-way` deleted five chunks a second](each-writer-gave-way-by-itself.md)
+- [An End just after a start or a Begin stopped both servers](early-end-stops-both.md)
+- [A pair filled etcd, and an expired login failed a call](etcd-fills-up.md)
+- [Above 20 Mbit/s a standby never caught up](fast-stream-never-caught-up.md)
+- [With FFmpeg 6.1 or later, a read error in the input file ended the event](file-read-error-ended-the-event.md)
+- [Ordinary files aired mute, garbled, sideways, or with what was cut off](files-copied-that-needed-converting.md)
+- [A flag brought back a replaced stream key](flag-brings-back-stream-key.md)
+- [Input was spliced across an End, or fell between two events](input-across-an-end.md)
+- [`--keep-mb` removed spooled input that the kept video needed](keep-mb-took-needed-input.md)
+- [`keep_mb = 5.000` pruned the recording to 5 MB](keep-mb-with-a-point.md)
+- [With edges, the lab excused viewers who never played](lab-excused-viewers-without-a-picture.md)
+- [The lab counted trackers and pongs as neighbors](lab-miscounted-neighbors.md)
+- [A ladder's viewers lacked a language that its first program did not list](ladder-lost-a-language.md)
+- [Nothing was replicated after an End](no-replication-after-end.md)
+- [An old End ended the next match](old-end-ends-next-event.md)
+- [Older settings won after etcd was restored](old-settings-win.md)
+- [Two posters at once left a server without any](poster-lost-in-a-race.md)
+- [A prune during an export put the sound out of step](prune-spoiled-a-running-export.md)
+- [A whole export named a loss after about one reconnection in nine](reconnection-named-as-loss.md)
+- [A match with video had no recording](recording-was-guessed.md)
+- [A revoked edge came back](revocation-does-not-hold.md)
+- [RTP with packets of 204 bytes lost data on a perfect line](rtp-header-guessed.md)
+- [A server that slept through a match reopened it](sleeper-reopens-match.md)
+- [The space bar turned a fan's upload back on](space-turned-sharing-back-on.md)
+- [After a power cut, synced input was never replicated](stale-mark-hid-spooled-input.md)
+- [A stall of 0.5 s cost each transcoded rung a keyframe interval](stall-cost-a-transcoded-rung.md)
+- [`--transcode` swapped or froze its rungs when the picture changed its size](transcoded-rungs-swapped.md)
+- [`--transcode` lost five pictures at each jump of the timestamps](transcoder-killed-at-new-timestamps.md)
+- [Whoever could write to etcd could end the event](unsigned-record.md)
+- [Webhooks and etcd failed where curl works](webhooks-and-good-receivers.md)
+- [The first and last packets of a WHIP session were lost without a word](whip-ends-lost-in-silence.md)
+- [Inexact sender reports cut holes into WHIP audio](whip-reports-cut-the-audio.md)
+- [After a WHIP browser had muted, its sound was early for good](whip-sound-early-after-a-mute.md)
