@@ -80,6 +80,19 @@ describe("events", { concurrency: true }, () => {
     for (const index of [0, 1]) for (const match of [1, 2]) await day.expectExport(index, match, match);
   });
 
+  story("an End is not confirmed while a silent partner may have begun the event", async (day, show) => {
+    await day.start(0);
+    await day.elected();
+    await day.play(1, 0);
+    const answer = await day.apis[0].ask("POST", "events/1/end");
+    assert.equal(answer.status, 202);
+    assert.match((await day.apis[0].get("events/1")).holes[0], /may have published more before this begins/);
+    assert.equal(await show.mixcast("archive", "export", "--data", "data0", "--event", 1, "--out", "part.ts").exited, 1);
+    await day.start(1);
+    assert.deepEqual(await day.ask(0, "POST", "events/1/end"), ended(1, 1));
+    await day.expectExport(0, 1, 1);
+  });
+
   story("an End straight after a start or a Begin ends that event, and no other begins", async (day) => {
     await day.start(0, 1);
     await day.elected();

@@ -362,7 +362,7 @@ TEST_F(Proof, WithPartnersTheEndIsStoredOrVouchedFor) {
   EXPECT_TRUE(open({.event = "last"}).open_end());
   EXPECT_FALSE(open({.event = "1"}).open_end());
   ASSERT_TRUE(mark_alone(data));
-  EXPECT_FALSE(open().open_end());
+  EXPECT_TRUE(open().open_end()) << "a start without partners proves nothing";
 }
 
 TEST_F(Proof, WhatOnlyEtcdKnowsOfIsAHoleUnlessTheNextTermHasAllItsMoments) {

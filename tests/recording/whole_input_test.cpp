@@ -289,8 +289,9 @@ TEST_F(WholeInput, AnExportNamesABlindStartUntilThePartnersHaveMet) {
   const auto names_it = Contains(HasSubstr("etcd had no record"));
   ASSERT_TRUE(write_note(folder, NoteKind::kBlind, began));
   EXPECT_THAT(Recording::open(folder)->remarks(), names_it);
-  EXPECT_THAT(holes({}), IsEmpty());
+  EXPECT_THAT(holes({}), Contains(HasSubstr("before this begins")));
   ASSERT_TRUE(write_note(folder, NoteKind::kMet, began));
+  EXPECT_THAT(holes({}), IsEmpty());
   EXPECT_THAT(Recording::open(folder)->remarks(), ::testing::Not(names_it));
 }
 

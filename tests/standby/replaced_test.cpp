@@ -198,6 +198,34 @@ TEST(KnownIssue, ASuccessorWhoseInputClosesAtOnceDoesNotDoubtAnOriginThatWasOrde
   known_issue([&] { EXPECT_TRUE(has_holes(show.machine(kB).disk)); });
 }
 
+// B is cut off and ordered on at once, while A's input has a gap. Returns whether A's export fails.
+bool doubts_gap_that_b_has_published(bool loses_etcd) {
+  Show show;
+  show.open();
+  show.machine(kA).unfed = 1;
+  show.cut(kB, {kA, kEtcd, kAudience});
+  show.etcd.down = loses_etcd ? 1 : 0;
+  for (int orders = 0; orders < 8; ++orders) {
+    show.run_for(750ms);
+    show.ask(kB, standby::Request::kForce);
+  }
+  EXPECT_TRUE(show.acts(kB) && show.status(kB).one_disk);
+  show.kill(kB);
+  show.etcd.down = show.machine(kA).unfed = 0;
+  show.run_for(10s);
+  return doubts_after_end(show, kA);
+}
+
+TEST(Terms, AnOriginThatLostEtcdInAGapDoubtsAStandbyThatWasOrderedOnAtOnce) {
+  EXPECT_TRUE(doubts_gap_that_b_has_published(true));
+}
+
+// Nothing tells it from an encoder that reconnects while the standby is dead.
+TEST(KnownIssue, AnOriginThatKeptEtcdInAGapDoesNotDoubtAStandbyThatWasOrderedOn) {
+  const bool doubts = doubts_gap_that_b_has_published(false);
+  known_issue([&] { EXPECT_TRUE(doubts); });
+}
+
 TEST(Terms, AServerThatMissedAllOfOneAndIsNotOrderedOnLeavesNoDoubtIfAWitnessShowsIt) {
   Show show;
   show.start(kB);

@@ -67,4 +67,17 @@ struct Show : Stage {
   }
 };
 
+// Ends the event there, as run_origin does. Returns whether its export then fails.
+inline bool doubts_after_end(Show& show, Host host) {
+  Partnership& server = show.machine(host).server->partnership();
+  server.member().wish_end();
+  server.end_input();
+  show.machine(host).unfed = 1;
+  show.run_for(1s);
+  show.end_event(host);
+  server.member().copier().note_end(server.member().state().stored.number);
+  show.run_for(1s);
+  return has_holes(show.machine(host).disk) || has_holes(show.machine(host).disk);
+}
+
 }  // namespace mixcast::lab::failover

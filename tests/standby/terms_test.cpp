@@ -225,19 +225,6 @@ TEST(Terms, ASuccessorWithLaterInputDoesNotVouchSinceTheOriginMayHaveBeenOrdered
   EXPECT_LT(show.machine(kB).disk.vouched_until, show.agenda.now());
 }
 
-// Ends the event there, as run_origin does. Returns whether its export then fails.
-bool doubts_after_end(Show& show, Host host) {
-  Partnership& server = show.machine(host).server->partnership();
-  server.member().wish_end();
-  server.end_input();
-  show.machine(host).unfed = 1;
-  show.run_for(1s);
-  show.end_event(host);
-  server.member().copier().note_end(server.member().state().stored.number);
-  show.run_for(1s);
-  return has_holes(show.machine(host).disk) || has_holes(show.machine(host).disk);
-}
-
 // A is cut off from everybody, and goes on by the organizer's order. B has replaced it.
 void order_on_unseen(Show& show) {
   show.cut(kA, {kB, kEtcd, kAudience});
@@ -302,8 +289,7 @@ TEST(KnownIssue, AnEndOnASuccessorWithLaterInputLeavesADoubtThoughTheOriginIsDea
   known_issue([&] { EXPECT_FALSE(doubts_after_end(show, kB)); });
 }
 
-// Nothing tells it from an event whose standby never came.
-TEST(KnownIssue, AnEventThatABlindServerEndsAloneIsWholeFromItsStart) {
+TEST(Terms, AnEventThatABlindServerEndsAloneStaysInDoubt) {
   Show show;
   show.open();
   show.kill(kB);
@@ -312,7 +298,7 @@ TEST(KnownIssue, AnEventThatABlindServerEndsAloneIsWholeFromItsStart) {
   show.restart(kA, {});
   show.run_for(15s);
   ASSERT_TRUE(show.acts(kA));
-  known_issue([&] { EXPECT_TRUE(doubts_after_end(show, kA)); });
+  EXPECT_TRUE(doubts_after_end(show, kA));
 }
 
 TEST(Terms, ATrackerOrAViewerShowsWhatEveryDiskAndEtcdHaveForgotten) {

@@ -31,7 +31,7 @@ bool has_begun(const Controls& controls, const Events& now, EventNumber id) {
 }
 
 bool has_ended(const Controls& controls, const Events& now, EventNumber id) {
-  return now.ledger.is_closed(id) && !is_unfinished(controls, now, id) && now.held.contains(id);
+  return now.ledger.is_closed(id) && !is_unfinished(controls, now, id) && now.exports(id);
 }
 
 // Answers with the event once it `is_done`, or else with 202.
@@ -69,9 +69,11 @@ EventNumber shown_event(const Controls& controls) {
 json describe_event(const Controls& controls, EventNumber id) {
   const auto now = controls.events->now();
   const std::uint32_t ordinal = now->ledger[id].recording.value_or(EventId{}).ordinal;
-  return {{"id", id},
-          {"state", state_of(controls, *now, id)},
-          {"recording", ordinal != 0 ? json(ordinal) : json()}};
+  json event = {{"id", id},
+                {"state", state_of(controls, *now, id)},
+                {"recording", ordinal != 0 ? json(ordinal) : json()}};
+  if (now->holes.contains(id) && !now->exports(id)) event["holes"] = now->holes.at(id);
+  return event;
 }
 
 Reply list_events(const Call& call) {

@@ -116,8 +116,8 @@ void EventStore::order_end(EventNumber event, EventTime time, Done done) {
     const EventNumber newest = newest_event();
     if (event != newest && !ledger.events().contains(event)) return done(no_such_event(event, newest));
     if (event == newest) events_.ledger.add(event, {.ordered = time});
-    if (!etcd_) events_.held.insert(event);
-    if (!events_.held.contains(event)) asked_[event] = host_now();
+    if (!etcd_) held_.insert(event);
+    if (!events_.exports(event)) asked_[event] = host_now();
     publish();
     done({});
   });
@@ -217,7 +217,7 @@ void EventStore::read_archive() {
   for (const auto& [event, newest, has_all] : std::exchange(finishing_, {})) {
     next.close(closed_ = event, *catalog, newest);
     served.insert(event);
-    if (has_all) events_.held.insert(event);
+    if (has_all) held_.insert(event);
   }
   // Nobody adds video to an event once a later one has a primary.
   for (const auto& [event, before] : events_.ledger.events()) {
@@ -227,23 +227,28 @@ void EventStore::read_archive() {
   }
   if (const auto event = std::exchange(opened_, std::nullopt)) next.inherit(*event, *catalog);
   events_.ledger = next;
-  find_held(*catalog);
+  try_exports(*catalog);
 }
 
-void EventStore::find_held(const Catalog& catalog) {
+bool EventStore::is_held(EventId recording, Instant asked, const Catalog& catalog) const {
+  const auto is_it = [&](const Catalog::Entry& each) { return each.id.ordinal == recording.ordinal; };
+  const auto video = std::ranges::find_if(catalog.events(), is_it);
+  const bool is_level = level_at_.load() > asked;
+  if (video == catalog.events().end()) return recording.ordinal == 0 || is_level;
+  return catalog.holds_all_of(*video) || (video->end && is_level);
+}
+
+void EventStore::try_exports(const Catalog& catalog) {
   for (const auto& [event, since] : asked_) {
     const auto recording = events_.ledger[event].recording;
-    if (!recording) continue;
-    const auto is_it = [&](const Catalog::Entry& each) { return each.id.ordinal == recording->ordinal; };
-    const auto video = std::ranges::find_if(catalog.events(), is_it);
-    const bool is_level = level_at_.load() > since;
-    const bool is_held = video == catalog.events().end()
-                             ? recording->ordinal == 0 || is_level
-                             : catalog.holds_all_of(*video) || (video->end && is_level);
-    if (is_held) events_.held.insert(event);
+    if (!recording || (!held_.contains(event) && !is_held(*recording, since, catalog))) continue;
+    held_.insert(event);
+    ExportTrial& trial = trials_.try_emplace(event, config_.data, recording->ordinal).first->second;
+    if (const auto holes = trial.poll(catalog)) events_.holes[event] = *holes;
+    if (events_.exports(event)) trials_.erase(event);
   }
   std::erase_if(asked_, [&](const auto& each) {
-    return events_.held.contains(each.first) || host_now() - each.second > kLongestAnswer;
+    return events_.exports(each.first) || host_now() - each.second > kLongestAnswer;
   });
 }
 

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <thread>
 
+#include "origin/api/export_trial.h"
 #include "origin/api/refusal.h"
 #include "origin/archive/ledger.h"
 #include "origin/failover/heartbeat.h"
@@ -16,11 +17,16 @@ namespace mixcast::api {
 // The events as this server knows them at one moment.
 struct Events {
   Ledger ledger;
-  bool is_current = false;     // It has no partners, or has heard from one or from etcd since its start.
-  bool was_cut_off = false;    // That was not at its first try.
-  bool is_complete = false;    // It has no partners, or has read etcd since one showed it to be behind.
-  EventNumber finished = 0;    // The last one that this process has served to its end, and durably closed.
-  std::set<EventNumber> held;  // Closed ones of which no partner has more video than this disk.
+  bool is_current = false;   // It has no partners, or has heard from one or from etcd since its start.
+  bool was_cut_off = false;  // That was not at its first try.
+  bool is_complete = false;  // It has no partners, or has read etcd since one showed it to be behind.
+  EventNumber finished = 0;  // The last one that this process has served to its end, and durably closed.
+  // What fails this server's export of a closed event whose End it was asked for, once that is known.
+  std::map<EventNumber, ExportTrial::Holes> holes;
+
+  [[nodiscard]] bool exports(EventNumber event) const {
+    return holes.contains(event) && holes.at(event).empty();
+  }
 };
 
 [[nodiscard]] tl::unexpected<Refusal> no_such_event(EventNumber event, EventNumber newest);
@@ -72,7 +78,8 @@ class EventStore {
   Outcome<> try_begin(EventNumber event, bool may_open);
   [[nodiscard]] bool has_unclosed_past() const;
   void read_archive();
-  void find_held(const Catalog& catalog);
+  [[nodiscard]] bool is_held(EventId recording, Instant asked, const Catalog& catalog) const;
+  void try_exports(const Catalog& catalog);
   Outcome<> exchange(Ledger& ledger);
   Outcome<> sync();
   Result<> save(const Ledger& all);
@@ -97,6 +104,8 @@ class EventStore {
   std::vector<Finished> finishing_;
   EventNumber closed_ = 0;                // By this process.
   std::map<EventNumber, Instant> asked_;  // Events whose End is not answered yet, and since when.
+  std::set<EventNumber> held_;  // Closed ones of which no partner is known to have more than this disk.
+  std::map<EventNumber, ExportTrial> trials_;
   bool has_opened_ = false;
   Instant next_reading_ = kLongAgo;
   std::string complaint_;

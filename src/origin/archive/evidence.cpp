@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include "origin/archive/archive_chunk.h"
+#include "origin/archive/catalog.h"
 #include "origin/archive/key_mark.h"
 #include "origin/archive/newest.h"
 
@@ -54,6 +55,28 @@ std::optional<EventTime> birth_of(const Path& file) {
   return EventTime{status.stx_btime.tv_sec * 1s + status.stx_btime.tv_nsec / 1000 * 1us};
 }
 
+// The file counts while it is empty. It is never removed, since a backup would not learn of that.
+bool is_marked_alone(const Path& folder) {
+  struct stat status {};
+  return ::stat((folder / kAlone).c_str(), &status) == 0 && status.st_size == 0;
+}
+
+bool unmark_alone(const Path& folder) {
+  const Fd file{::open((folder / kAlone).c_str(), O_WRONLY | O_CLOEXEC)};
+  return file ? ftruncate(file.get(), 1) == 0 && fsync(file.get()) == 0 : errno == ENOENT;
+}
+
+// Partners may go on with an event that this server leaves, as with one from which it is cut off.
+Result<> note_parting(const Path& folder) {
+  if (is_marked_alone(folder) || !is_there(folder / kLevel)) return {};
+  return read_catalog(folder).and_then([&](const Catalog& catalog) {
+    if (catalog.events().empty() || catalog.events().back().end) return Result<>{};
+    SegmentId since = catalog.events().back().last_born.time_since_epoch() / 1ms;
+    while (catalog.notes().of_terms.contains({NoteKind::kMet, since})) ++since;
+    return write_note(folder, NoteKind::kCutOff, since);
+  });
+}
+
 bool is_vouched_for(const Path& folder) {
   const Fd file{::open((folder / kLevel).c_str(), O_RDONLY | O_CLOEXEC)};
   struct flock lock {
@@ -73,8 +96,8 @@ Result<VouchFile> VouchFile::open(const Path& folder) {
   struct flock lock {
     .l_type = F_WRLCK
   };
-  if (!file || fcntl(file.get(), F_OFD_SETLK, &lock) != 0 ||
-      (::unlink((folder / kAlone).c_str()) != 0 && errno != ENOENT) || !Disk{}.sync_entry(path))
+  if (!file || fcntl(file.get(), F_OFD_SETLK, &lock) != 0 || !unmark_alone(folder) ||
+      !Disk{}.sync_entry(path))
     return fail_errno("cannot write {}", path.string());
   return VouchFile{std::move(file)};
 }
@@ -130,14 +153,16 @@ Result<> notice_restore(const Path& folder, Disk& disk) {
 }
 
 Result<> mark_alone(const Path& folder) {
+  if (auto noted = note_parting(folder); !noted) return noted;
   const Path path = folder / kAlone;
-  if (Fd{::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644)} && Disk{}.sync_entry(path)) return {};
+  if (Fd{::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0644)} && Disk{}.sync_entry(path))
+    return {};
   return fail_errno("cannot write {}", path.string());
 }
 
 Result<Evidence> read_evidence(const Path& folder) {
   Evidence evidence{.vouched = is_vouched_for(folder)};
-  evidence.company = is_there(folder / kAlone)   ? Evidence::Company::kAlone
+  evidence.company = is_marked_alone(folder)     ? Evidence::Company::kAlone
                      : is_there(folder / kLevel) ? Evidence::Company::kPartners
                                                  : Evidence::Company::kUnsaid;
   std::set<SegmentId> newest{Newest{folder}.number(), Newest{copies_in(folder)}.number()};

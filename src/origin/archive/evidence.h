@@ -38,7 +38,8 @@ class VouchFile {
 // does a new time on the file `dated`.
 Result<> notice_restore(const Path& folder, Disk& disk);
 
-// Marks the archive as that of an origin without partners, whose end needs nobody's word.
+// Marks the archive as that of an origin without partners, whose end needs nobody's word. An event that it
+// had with partners, and did not see ended, stays in doubt until it meets them again.
 Result<> mark_alone(const Path& folder);
 
 // All that an archive's folder knows beside its segments.

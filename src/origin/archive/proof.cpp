@@ -62,6 +62,7 @@ class Proof {
       if (note.kind == kBlank) check_cut_off(note);
     }
     for (const Note& note : notes_.cuts_off()) check_cut_off(note);
+    for (const Note& note : notes_.unsettled(NoteKind::kBlind)) check_blind(note);
     return std::move(doubts_);
   }
 
@@ -288,7 +289,7 @@ class Proof {
   // Returns the event whose end closes that time, if any does.
   std::optional<std::size_t> add_gaps_until_end(std::size_t first, std::size_t from, EventTime until) {
     for (std::size_t event = first; event < events_.size(); ++event) {
-      if (event > first && events_[event].began > until + kLongestBreak) break;
+      if (event > first && (events_[event].began > until + kLongestBreak || began_alone(event))) break;
       add_gaps(kUnsealed, event, from, until, 0);
       if (events_[event].end) return event;
     }
@@ -317,6 +318,26 @@ class Proof {
       add(kUnsealed, *ended, of_events_[*ended].end, 0);
   }
 
+  [[nodiscard]] bool began_alone(std::size_t event) const {
+    return std::ranges::any_of(catalog_.runs(), [&](const StoredRun& run) {
+      return run.event == event && is_first(run) && run.had_no_partners();
+    });
+  }
+
+  // The first that was not over by then.
+  [[nodiscard]] std::size_t event_at(EventTime time) const {
+    const auto event = std::ranges::find_if(events_, [&](const Catalog::Entry& each) {
+      return (each.end ? each.end->time.value_or(each.last_born) : each.last_born + kLongestBreak) >= time;
+    });
+    return event - events_.begin();
+  }
+
+  // Until every partner has answered, one of them may have begun the event.
+  void check_blind(const Note& note) {
+    const std::size_t event = event_at(EventTime{note.number * 1ms});
+    if (event < events_.size() && !began_alone(event)) add(kUnsealed, event, 0, 0);
+  }
+
   [[nodiscard]] const StoredRun* first_run() const {
     return &*std::ranges::min_element(catalog_.runs(), {}, &StoredRun::began);
   }
@@ -326,18 +347,27 @@ class Proof {
   void check_cut_off(const Note& note) {
     const EventTime since{note.number * 1ms};
     const EventTime until = note.time != EventTime{} ? note.time : kForEver;
-    const auto event = std::ranges::find_if(events_, [&](const Catalog::Entry& each) {
-      return (each.end ? each.end->time.value_or(each.last_born) : each.last_born + kLongestBreak) >= since;
-    });
-    const std::size_t index = event - events_.begin();
-    if (event == events_.end() || event->began > until + kMostSkew) return;
+    const std::size_t index = event_at(since);
+    if (index == events_.size() || events_[index].began > until + kMostSkew) return;
+    if (note.time == EventTime{} || note.kind == NoteKind::kBlank) check_tail(index, until);
     if (notes_.of_terms.contains({NoteKind::kBlind, note.number})) {
       add_gaps_until_end(index, clip_at(index, since - kLongestKept - kMostSkew), until);
       return;
     }
     const std::size_t earliest =
-        of_events_[index].begin + (since > event->began || note.kind == NoteKind::kBlank ? 1 : 0);
+        of_events_[index].begin + (since > events_[index].began || note.kind == NoteKind::kBlank ? 1 : 0);
     add_gaps_until_end(index, std::max(earliest, clip_at(index, since - kMostSkew)), until);
+  }
+
+  // etcd has not said that no other origin was elected, so one may have gone on from where our stream stops.
+  void check_tail(std::size_t event, EventTime until) {
+    if (of_events_[event].empty()) return;
+    const auto& end = events_[event].end;
+    const EventTime over = end                      ? end->time.value_or(EventTime{})
+                           : began_alone(event + 1) ? kForEver
+                                                    : EventTime{};
+    if (reach_of(event) + kDatingDoubt < std::min(over, until))
+      add(kUnsealed, event, of_events_[event].end, 0);
   }
 
   const Catalog& catalog_;
@@ -355,12 +385,41 @@ std::set<Doubt> find_doubts(const Catalog& catalog, const EditList& list) {
   return Proof{catalog, list}.find();
 }
 
+// It judges the worst edit list that those runs can have: no spare, and a gap before each clip.
+bool may_be_in_doubt(const Catalog& catalog, std::uint32_t ordinal) {
+  std::multimap<std::pair<std::size_t, EventTime>, const StoredRun*> runs;
+  std::set<EventSlot> slots;
+  for (const StoredRun& run : catalog.runs()) {
+    if (!run.is_gone()) runs.emplace(std::pair{run.event, run.began}, &run);
+    if (catalog.events()[run.event].id.ordinal != ordinal) continue;
+    if (!run.is_gone() && (!catalog.events()[run.event].end || catalog.overruns(run.last, run.last_born)))
+      return true;
+    slots.insert({slot_of(run.event) - 1, slot_of(run.event)});
+  }
+  EditList worst;
+  for (const auto& [place, run] : runs) {
+    worst.clips.push_back({.segment = run->first, .born = run->began});
+    worst.clips.push_back({.segment = run->last, .born = run->last_born});
+  }
+  while (worst.gaps.size() < worst.clips.size()) worst.gaps.push_back(worst.gaps.size());
+  return std::ranges::any_of(find_doubts(catalog, worst), [&](const Doubt& doubt) {
+    return !doubt.is_excused() && slots.contains(doubt.slot);
+  });
+}
+
 bool end_is_in_doubt(const Catalog& catalog, const Evidence& evidence) {
   using Company = Evidence::Company;
-  const bool was_elected = !catalog.runs().empty() && catalog.runs().back().id.term != 0;
-  const bool has_partners =
-      evidence.company == Company::kPartners || (evidence.company == Company::kUnsaid && was_elected);
-  return has_partners && !evidence.vouched && (catalog.events().empty() || !catalog.events().back().end);
+  if (evidence.vouched || (!catalog.events().empty() && catalog.events().back().end)) return false;
+  if (evidence.company == Company::kPartners || catalog.events().empty())
+    return evidence.company == Company::kPartners;
+  // A start without partners changes nothing about the runs before it.
+  const StoredRun& run = *std::ranges::max_element(catalog.runs(), {}, &StoredRun::began);
+  const bool says_so = run.first == run.id.first || evidence.company == Company::kUnsaid;
+  const auto is_of_event = [&](const Note& note) {
+    return EventTime{(note.number + 1) * 1ms} > catalog.events().back().began;
+  };
+  return (says_so && run.id.term != 0 && !run.is_gone() && !run.had_no_partners()) ||
+         std::ranges::any_of(catalog.notes().cuts_off(), is_of_event);
 }
 
 }  // namespace mixcast

@@ -124,7 +124,7 @@ Result<> ignore(const Segment& /*segment*/) { return {}; }
 
 }  // namespace
 
-Result<Recording> Recording::open(const Path& folder, const Excerpt& excerpt) {
+Result<Recording> Recording::open(const Path& folder, const Excerpt& excerpt, const std::stop_token& stop) {
   Recording recording{folder};
   // Before the segments: an archive that catches up meanwhile is complete only after we have passed.
   const auto evidence = read_evidence(folder);
@@ -138,9 +138,12 @@ Result<Recording> Recording::open(const Path& folder, const Excerpt& excerpt) {
   Editor editor;
   // Before the segments too: kept input is removed only once it is among them.
   const auto first_cuts =
-      by_numbers ? std::map<std::size_t, Held::Edge>{} : recording.read_spares(scope, editor);
-  auto [catalog, list, read] = read_runs(folder, *chunks, scope.numbers, evidence->notes, editor, ignore);
-  if (!read && list.clips.empty()) return fail("{}", read.error());
+      by_numbers ? std::map<std::size_t, Held::Edge>{} : recording.read_spares(scope, editor, stop);
+  const auto go_on = [&](const Segment&) {
+    return stop.stop_requested() ? fail("the read was stopped") : Result<>{};
+  };
+  auto [catalog, list, read] = read_runs(folder, *chunks, scope.numbers, evidence->notes, editor, go_on);
+  if (!read && (list.clips.empty() || stop.stop_requested())) return fail("{}", read.error());
   if (list.clips.empty() && by_numbers) return fail("--segments: none of those is in the archive");
 
   drop_spares_of_lost_beginning(list, first_cuts, catalog);
@@ -161,14 +164,15 @@ Result<Recording> Recording::open(const Path& folder, const Excerpt& excerpt) {
   return recording.judge(excerpt, list, *range, asked).map([&] { return std::move(recording); });
 }
 
-std::map<std::size_t, Held::Edge> Recording::read_spares(const Scope& scope, Editor& editor) {
+std::map<std::size_t, Held::Edge> Recording::read_spares(const Scope& scope, Editor& editor,
+                                                         const std::stop_token& stop) {
   std::map<std::size_t, Held::Edge> first_cuts;
   const auto add = [&](const Path& file, std::span<const Segment> cuts, bool continues) {
     const std::size_t stretch = editor.add_kept(cuts, continues);
     reader_.add_spare(stretch, file, cuts.front().id);
     first_cuts.emplace(stretch, Held::Edge::of(cuts.front()));
   };
-  const auto losses = read_kept(folder_, add, scope);
+  const auto losses = read_kept(folder_, add, scope, stop);
   losses ? void(spare_losses_ = *losses) : void(holes_.insert(losses.error()));
   return first_cuts;
 }

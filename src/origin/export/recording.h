@@ -18,7 +18,8 @@ class Recording {
  public:
   // It reads through the archive, or what scope_of() its event says. What an origin adds later is not part of
   // the recording.
-  static Result<Recording> open(const Path& folder, const Excerpt& excerpt = {});
+  static Result<Recording> open(const Path& folder, const Excerpt& excerpt = {},
+                                const std::stop_token& stop = {});
 
   // Visits each clip as a segment of its own. It fails only if `visit` does: damage is added to the holes.
   Result<> play(const SegmentVisitor& visit, joiner::Stamps stamps = joiner::Stamps::kAsRead);
@@ -41,7 +42,8 @@ class Recording {
   explicit Recording(Path folder) : folder_(std::move(folder)) {}
 
   // Returns the first cut of each stretch.
-  std::map<std::size_t, Held::Edge> read_spares(const Scope& scope, Editor& editor);
+  std::map<std::size_t, Held::Edge> read_spares(const Scope& scope, Editor& editor,
+                                                const std::stop_token& stop);
   void choose(const EditList& list, const ClipRange& range);
   void name_input_beside(const Excerpt& excerpt, const EditList& list, const ClipRange& range,
                          const Catalog& catalog);

@@ -25,6 +25,13 @@ bool hears_all(const Seals::View& view) {
   return std::ranges::all_of(view.partners, [&](const Partner& each) { return each.alive(view.now); });
 }
 
+bool is_blind_in_this_event(const Notes& notes, EventTime clock) {
+  const std::vector<Note> blind = notes.unsettled(NoteKind::kBlind);
+  return !blind.empty() && std::ranges::none_of(notes.times_of_ends(), [&](EventTime end) {
+    return EventTime{blind.back().number * 1ms} <= end && end + 1ms <= clock;
+  });
+}
+
 // All servers are level. But a disk that is younger than a doubt cannot tell what its server did then. Unless
 // etcd has, the time until that disk came stays in doubt for good.
 void settle(const Seals::View& view, Copier& copier) {
@@ -65,7 +72,7 @@ void Seals::check_sight(const View& view) {
   const Shelf& shelf = copier_.shelf();
   if (view.clock && view.registrar.asked() != kLongAgo && !shelf.inside_event() &&
       view.registrar.record().term < std::max<Term>(shelf.stored_term(), 1) && !hears_all(view) &&
-      !notes().is_blind() && !copier_.has_unstored(NoteKind::kBlind))
+      !is_blind_in_this_event(notes(), *view.clock) && !copier_.has_unstored(NoteKind::kBlind))
     copier_.note_term(at_time(NoteKind::kBlind, *view.clock));
 }
 

@@ -303,12 +303,14 @@ Result<std::vector<Path>> list_kept(const Path& data) {
   return list_chunks(kept_in(data));
 }
 
-Result<std::vector<KeptLoss>> read_kept(const Path& data, const KeptVisitor& visit, const Scope& scope) {
+Result<std::vector<KeptLoss>> read_kept(const Path& data, const KeptVisitor& visit, const Scope& scope,
+                                        const std::stop_token& stop) {
   const auto files = list_owed(data);
   if (!files) return fail("{}", files.error());
   std::vector<KeptLoss> losses;
   for (const std::vector<Path>& writer : by_writer(*files)) {
     for (SegmentId next = 0; const Path& file : writer) {
+      if (stop.stop_requested()) return fail("the read was stopped");
       const std::optional<Held> held = read_held(file);
       if (held && !touches(*held, scope) &&
           (is_final(*held, writer, file) || !touches(raised(file, *held), scope)))

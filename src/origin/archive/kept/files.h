@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <set>
+#include <stop_token>
 
 #include "origin/archive/archive_chunk.h"
 #include "origin/archive/disk.h"
@@ -106,6 +107,7 @@ struct KeptLoss {
 };
 
 // Visits all that can be read, also while an origin writes and removes files.
-Result<std::vector<KeptLoss>> read_kept(const Path& data, const KeptVisitor& visit, const Scope& scope = {});
+Result<std::vector<KeptLoss>> read_kept(const Path& data, const KeptVisitor& visit, const Scope& scope = {},
+                                        const std::stop_token& stop = {});
 
 }  // namespace mixcast
