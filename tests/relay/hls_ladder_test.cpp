@@ -44,6 +44,51 @@ TEST(HlsLadder, ARungWhoseVersionOfASwitchPointIsEmptyIsCutThereToo) {
     EXPECT_EQ(hls.chunk(path), nullptr) << path;
 }
 
+// Every second segment begins a chunk. `packets` tells the rungs' pictures apart.
+void add_pieces(HlsLadder& hls, Rung rung, int packets, std::uint32_t from, std::uint32_t to) {
+  for (std::uint32_t id = from; id < to; ++id) {
+    Segment segment{.id = id, .born = EventTime{id * 500ms}, .keyframe = id % 2 == 0};
+    segment.media = frame(packets, segment.keyframe);
+    if (segment.keyframe) append_chunk_mark(segment.media, {.sequence = id / 2, .previous_ms = 1000});
+    hls.add(Instant{id * 500ms}, piece_of(rung, segment));
+  }
+}
+
+Body end_of(Rung rung, SegmentId serial) {
+  const EventKey key = real_crypto().event_key({1});
+  return Body::sign(Channel{real_crypto(), key.channel}.in(rung), key, {.id = serial},
+                    {.id = serial, .born = EventTime{6s}}, {});
+}
+
+TEST(HlsLadder, EachRungEndsAtItsOwnEndAndOneThatMissedThatRenamesItsLastChunk) {
+  HlsLadder hls;
+  hls.set_ladder({{"high"}, {"middle"}, {"low"}});
+  for (const Rung rung : {1, 2, 3}) add_pieces(hls, rung, 1, 2, 11);
+  for (const Rung rung : {1, 2}) {
+    add_pieces(hls, rung, 1, 11, 12);
+    hls.add(Instant{6s}, end_of(rung, 12));
+  }
+  EXPECT_THAT(hls.playlist("middle/live.m3u8").value_or(""), HasSubstr("\n10.ts\n#EXT-X-ENDLIST"));
+  EXPECT_THAT(hls.playlist("low/live.m3u8").value_or(""), Not(HasSubstr("ENDLIST")));
+  hls.end();
+  EXPECT_EQ(*hls.chunk("middle/10.ts"), *hls.chunk("high/10.ts"));
+  EXPECT_THAT(hls.playlist("low/live.m3u8").value_or(""), HasSubstr("\n10-10.ts\n#EXT-X-ENDLIST"));
+  EXPECT_EQ(hls.chunk("low/10.ts"), nullptr);
+}
+
+TEST(HlsLadder, ARungKeepsItsChunksWhenItsPlaceInTheLadderChanges) {
+  HlsLadder hls;
+  hls.set_ladder({{"high"}, {"middle"}, {"low"}});
+  for (const Rung rung : {1, 2, 3}) add_pieces(hls, rung, 4 - rung, 2, 12);
+  const std::string before = *hls.chunk("low/8.ts");
+  hls.set_ladder({{"high"}, {"low"}});
+  add_pieces(hls, 1, 3, 12, 16);
+  add_pieces(hls, 2, 1, 12, 16);
+  EXPECT_EQ(*hls.chunk("low/8.ts"), before);
+  EXPECT_EQ(hls.chunk("low/12.ts")->size(), before.size());
+  EXPECT_FALSE(hls.is_playlist("middle/live.m3u8"));
+}
+
 std::string version_of(const Bytes& ladder, Rung rung) {
   RungFilter filter;
   Bytes out;

@@ -176,6 +176,15 @@ TEST(HlsSite, ASeatHasOneSessionAtATimeUntilItsTicketExpires) {
   EXPECT_THAT(get(100s, 2, third).body, HasSubstr("expired"));
 }
 
+TEST(Hls, TheLastChunkHasItsPlainNameOnlyIfTheEndDirectlyFollowsIt) {
+  for (const std::optional<SegmentId> end : {std::optional<SegmentId>{}, {6}, {7}}) {
+    MarkedHls hls = after({{0, 5}});
+    hls.end_before(end);
+    EXPECT_THAT(hls.playlist().value(),
+                HasSubstr(end == 6 ? "\n4.ts\n#EXT-X-ENDLIST" : "\n4-5.ts\n#EXT-X-ENDLIST"));
+  }
+}
+
 TEST(HlsSite, APlaylistIsServedOnceItHasThreeChunksOrHasEnded) {
   for (const bool ends : {false, true}) {
     HlsSite site{{}, {}};

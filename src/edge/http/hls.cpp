@@ -11,11 +11,7 @@ constexpr Duration kFrame = 33ms;
 }  // namespace
 
 void Hls::add(const Segment& segment) {
-  if (skips_.follows_skip(segment) || (open_ && open_->media->size() > kMaxChunkBytes)) {
-    // Other servers may have more of this chunk, and a cache must not mix them up.
-    if (open_) open_->name = fmt::format("{}-{}.ts", first_id_, last_id_);
-    break_off();
-  }
+  if (skips_.follows_skip(segment) || (open_ && open_->media->size() > kMaxChunkBytes)) cut_short();
   if (segment.chunk) {
     playlist_.set_target(segment.chunk->target_s * 1s);
     finish(segment.chunk->previous_ms * 1ms);
@@ -35,6 +31,11 @@ void Hls::add(const Segment& segment) {
 void Hls::end() {
   break_off();
   playlist_.end();
+}
+
+void Hls::end_before(std::optional<SegmentId> end) {
+  if (end != last_id_ + 1) cut_short();
+  this->end();
 }
 
 void Hls::begin(const Segment& first) {
@@ -69,6 +70,12 @@ void Hls::finish(Duration length) {
   if (cues_.has_track()) open_->date = first_born_;
   playlist_.add_ranges(cues_.finish_chunk(first_born_, length));
   playlist_.add(*std::exchange(open_, std::nullopt));
+}
+
+// Other servers may have more of this chunk, and a cache must not mix them up.
+void Hls::cut_short() {
+  if (open_) open_->name = fmt::format("{}-{}.ts", first_id_, last_id_);
+  break_off();
 }
 
 void Hls::break_off() {

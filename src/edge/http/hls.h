@@ -17,7 +17,10 @@ namespace mixcast {
 class Hls {
  public:
   void add(const Segment& segment);
+  // For a server that has had the event's last segment.
   void end();
+  // For one that may lack some. `end` is one past the last, if it is known.
+  void end_before(std::optional<SegmentId> end);
 
   // Nothing until there is a chunk.
   [[nodiscard]] std::optional<std::string> playlist() const { return playlist_.text(); }
@@ -35,6 +38,7 @@ class Hls {
   void begin(const Segment& first);
   void append(ByteView media);
   void finish(Duration length);
+  void cut_short();
   void break_off();
 
   HlsPlaylist playlist_;

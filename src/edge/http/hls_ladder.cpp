@@ -12,23 +12,35 @@ constexpr std::size_t kRememberedMarks = 256;
 
 }  // namespace
 
+void HlsLadder::set_ladder(const Ladder& ladder) {
+  if (ladder == ladder_) return;
+  ladder_ = ladder;
+  if (!ladder.empty()) master_.reset();
+}
+
 void HlsLadder::add(Instant now, const Body& piece) {
   if (piece.born() >= newest_) is_on_ = piece.rung() != kWholeStream;
   newest_ = std::max(newest_, piece.born());
   if (piece.rung() == kWholeStream) return;
-  Rendition& own = rungs_[piece.rung()];
-  own.window.add(now, piece);
-  for (const stream::Window::Entry& entry : own.window.release(now)) {
-    if (entry.body->header().size != 0) unpack(now, *entry.body, own);
+  Feed& feed = feeds_[piece.rung()];
+  feed.window.add(now, piece);
+  for (const stream::Window::Entry& entry : feed.window.release(now)) {
+    const SegmentId serial = entry.body->header().id;
+    feed.has_ended = entry.body->header().size == 0;
+    if (!feed.has_ended) unpack(now, *entry.body, feed);
+    if (feed.has_ended && serial == feed.serial + 1) feed.end = feed.next;
+    feed.serial = serial;
+    feed.next = entry.end;
   }
-  for (auto& [number, rung] : rungs_) advance(rung);
+  advance(std::ranges::all_of(feeds_, [](const auto& each) { return each.second.has_ended; }));
 }
 
 void HlsLadder::end() {
-  for (auto& [number, rung] : rungs_) rung.hls.end();
+  advance(true);
+  for (auto& [name, hls] : rungs_) hls.end_before(std::nullopt);
 }
 
-void HlsLadder::unpack(Instant now, const Body& piece, Rendition& rung) {
+void HlsLadder::unpack(Instant now, const Body& piece, Feed& feed) {
   std::deque<ViewerEvent> events;
   Unpacker unpacker{events};
   unpacker.play(now, piece, {}, now, {});
@@ -36,33 +48,45 @@ void HlsLadder::unpack(Instant now, const Body& piece, Rendition& rung) {
   for (ViewerEvent& event : events) {
     Segment& segment = std::get<Played>(event).segment;
     if (segment.keyframe && !segment.media.empty()) marks_[segment.id] = segment.chunk;
-    rung.waiting.push_back(std::move(segment));
+    feed.waiting.push_back(std::move(segment));
   }
   if (marks_.size() > kRememberedMarks) marks_.erase(marks_.begin());
 }
 
-void HlsLadder::advance(Rendition& rung) {
-  for (; !rung.waiting.empty(); rung.waiting.pop_front()) {
-    Segment& segment = rung.waiting.front();
+void HlsLadder::advance(bool is_over) {
+  for (auto& [number, feed] : feeds_) {
+    if (number <= ladder_.size()) advance(feed, rungs_[ladder_[number - kTopRung].name], is_over);
+    // A rung's name may come after its first pieces.
+    while (!feed.waiting.empty() && feed.waiting.back().born - feed.waiting.front().born > kMaxDelay)
+      feed.waiting.pop_front();
+  }
+}
+
+void HlsLadder::advance(Feed& feed, Hls& hls, bool is_over) {
+  for (; !feed.waiting.empty(); feed.waiting.pop_front()) {
+    Segment& segment = feed.waiting.front();
     if (segment.keyframe) {
       const auto mark = marks_.lower_bound(segment.id);
-      if (mark == marks_.end() && rung.waiting.back().born - segment.born < kMaxDelay) return;
+      if (mark == marks_.end() && !is_over && feed.waiting.back().born - segment.born < kMaxDelay) return;
       if (mark != marks_.end() && mark->first == segment.id) segment.chunk = mark->second;
       master_.reset();
     }
-    rung.hls.add(segment);
+    hls.add(segment);
   }
+  if (feed.has_ended) hls.end_before(feed.end);
 }
 
 const Hls* HlsLadder::rung_at(std::string_view path) const {
   const std::size_t slash = path.find('/');
-  const auto rung = rungs_.find(find_rung(ladder_, path.substr(0, slash)).value_or(kWholeStream));
-  return rung == rungs_.end() || slash == std::string_view::npos ? nullptr : &rung->second.hls;
+  const auto rung = rungs_.find(path.substr(0, slash));
+  return rung == rungs_.end() || slash == std::string_view::npos ? nullptr : &rung->second;
 }
 
+// A rung that has left the ladder keeps only its chunks.
 bool HlsLadder::is_playlist(std::string_view path) const {
+  const bool is_current = ladder_.empty() || find_rung(ladder_, path.substr(0, path.find('/')));
   return path == kHlsPlaylistName ||
-         (rung_at(path) != nullptr && path.substr(path.rfind('/') + 1) == kHlsPlaylistName);
+         (is_current && rung_at(path) != nullptr && path.substr(path.rfind('/') + 1) == kHlsPlaylistName);
 }
 
 std::optional<std::string> HlsLadder::playlist(std::string_view path) {
@@ -82,7 +106,7 @@ std::shared_ptr<const std::string> HlsLadder::chunk(std::string_view path) {
 
 Duration HlsLadder::listed_length() const {
   Duration longest{};
-  for (const auto& [number, rung] : rungs_) longest = std::max(longest, rung.hls.listed_length());
+  for (const auto& [name, hls] : rungs_) longest = std::max(longest, hls.listed_length());
   return longest;
 }
 
@@ -92,11 +116,10 @@ std::optional<std::string> HlsLadder::master() {
   if (master_) return master_;
   std::vector<HlsVariant> variants;
   std::size_t most = 0;
-  for (const auto& [number, rung] : rungs_) {
-    std::vector<HlsChunk> chunks = rung.hls.listed();
+  for (const RungInfo& rung : ladder_) {
+    std::vector<HlsChunk> chunks = rungs_[rung.name].listed();
     most = std::max(most, chunks.size());
-    if (number <= ladder_.size() && chunks.size() >= kLeastHlsChunks)
-      variants.push_back({ladder_[number - kTopRung].name, std::move(chunks)});
+    if (chunks.size() >= kLeastHlsChunks) variants.push_back({rung.name, std::move(chunks)});
   }
   if (variants.size() < ladder_.size() && most < kLeastHlsChunks + kAwaitedChunks) return std::nullopt;
   std::uint32_t newest = 0;

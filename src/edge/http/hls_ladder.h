@@ -14,9 +14,10 @@ namespace mixcast {
 //   RUNG/PID/FILE      the same with one track
 class HlsLadder {
  public:
-  void set_ladder(const Ladder& ladder) { ladder_ = ladder; }
-  // Each verified piece, in any order.
+  void set_ladder(const Ladder& ladder);
+  // Each verified piece, in any order. A rung ends with its piece of size 0.
   void add(Instant now, const Body& piece);
+  // For the rungs whose own end has not come.
   void end();
 
   // Whether the newest video is a ladder's.
@@ -29,14 +30,20 @@ class HlsLadder {
   [[nodiscard]] Duration listed_length() const;
 
  private:
-  struct Rendition {
+  // The pieces with one number. Another run of the origin may give that to another rung.
+  struct Feed {
     stream::Window window;
     std::deque<Segment> waiting;
-    Hls hls;
+    SegmentId serial = 0;  // Of the last piece,
+    SegmentId next = 0;    // and one past its last segment.
+    bool has_ended = false;
+    std::optional<SegmentId> end;  // If no piece is missing just before it.
   };
 
-  void unpack(Instant now, const Body& piece, Rendition& rung);
-  void advance(Rendition& rung);
+  void unpack(Instant now, const Body& piece, Feed& feed);
+  // `is_over`: no more marks will come.
+  void advance(bool is_over);
+  void advance(Feed& feed, Hls& hls, bool is_over);
   // Null if the path is in no rung's folder.
   [[nodiscard]] const Hls* rung_at(std::string_view path) const;
   [[nodiscard]] std::optional<std::string> master();
@@ -46,7 +53,8 @@ class HlsLadder {
   Ladder ladder_;
   bool is_on_ = false;
   EventTime newest_;
-  std::map<Rung, Rendition> rungs_;
+  std::map<Rung, Feed> feeds_;
+  std::map<std::string, Hls, std::less<>> rungs_;  // By name.
   // Of the latest switch points. An empty version carries no mark, so its rung takes another's.
   std::map<SegmentId, std::optional<ChunkMark>> marks_;
   std::optional<std::string> master_;  // Until the next chunk.

@@ -39,8 +39,13 @@ void HlsSite::show(const ViewerEvent& event) {
   if (const auto* played = std::get_if<Played>(&event); played && played->rung == kWholeStream)
     hls_.add(played->segment);
   if (!std::holds_alternative<Ended>(event)) return;
-  hls_.end();
+  hls_.end_before(end_);
   ladder_.end();
+}
+
+void HlsSite::add(Instant now, const Body& piece) {
+  if (piece.rung() == kWholeStream && piece.header().size == 0) end_ = piece.header().id;
+  ladder_.add(now, piece);
 }
 
 // A cache in front may keep only an open event's video.

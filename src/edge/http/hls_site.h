@@ -18,7 +18,7 @@ class HlsSite {
 
   void show(const ViewerEvent& event);
   // A server plays only one rung, so a ladder comes as verified pieces.
-  void add(Instant now, const Body& piece) { ladder_.add(now, piece); }
+  void add(Instant now, const Body& piece);
   void set_ladder(const Ladder& ladder) { ladder_.set_ladder(ladder); }
   // Until this is known, nobody is served.
   void set_entry(const EntryRule& entry) { entry_ = entry; }
@@ -49,6 +49,7 @@ class HlsSite {
   ChannelId channel_;
   Seed seed_;
   Hls hls_;
+  std::optional<SegmentId> end_;  // One past the last segment of `hls_`.
   HlsLadder ladder_;
   Instant last_served_ = kLongAgo;
   EntryRule entry_;
