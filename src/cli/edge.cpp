@@ -84,7 +84,7 @@ Result<> add_stage(EdgeFlags& flags, std::size_t index) {
   if (!flags.weights.empty()) stage.weight = flags.weights[index];
   stage.config.credential = *credential;
   stage.options.title = percent_decoded(link.title);
-  if (stage.options.past.origins.empty()) stage.options.past.origins = past::origins_at(link.trackers);
+  past::guess_origins(stage.options.past, link.trackers);
   stage.feeder.ticket =
       flags.tickets.empty() || flags.tickets[index].empty() ? link.ticket : flags.tickets[index];
   for (const Stage& other : flags.stages) {

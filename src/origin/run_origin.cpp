@@ -169,6 +169,7 @@ class OriginHost {
     publisher_.advance(now);
     log_published();
     if (!driver_) return;
+    if (options_.on_horizon) options_.on_horizon(partnership_->member().horizon());
     driver_->dispatch(now, partnership_->member());
     loop_.transmit();
   }

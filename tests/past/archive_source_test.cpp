@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "media/cutter.h"
+#include "origin/archive/rung_names.h"
 #include "origin/past/rung_slicer.h"
 #include "tests/past/recorded.h"
 #include "tests/support/coded_ladder.h"
@@ -156,6 +157,22 @@ TEST_F(Past, EachRungOfALadderHasItsOwnPicturesAndAllLanguages) {
     EXPECT_EQ(frame_hashes(played(fmt::format("r{}", rung)), "-map 0:v"),
               frame_hashes(stream, fmt::format("-map 0:v:{}", rung)));
   EXPECT_EQ(frame_hashes(played("audio"), "-map 0:a:1"), frame_hashes(stream, "-map 0:a:1"));
+}
+
+TEST_F(Past, ARestartWithOtherRungsChangesNoOldSlice) {
+  ASSERT_TRUE(note_rung_names(folder, kShowBegins, {"high", "middle", "low"}));
+  std::vector<Cut> cuts = cut_by_timestamps(encode_ladder());
+  const std::vector<Segment> run = run_of(cuts);
+  store(run);
+  const past::SliceName name{head().event, "low", slot_at(head().from)};
+  const past::Answer before = source->fetch_slice("", name, {}, {});
+  ASSERT_TRUE(before.is_final);
+
+  ASSERT_TRUE(note_rung_names(folder, kShowBegins + 1min, {"high", "low", "least"}));
+  for (Cut& cut : cuts) cut.born += 1min;
+  store(run_of(cuts, 1, run.back().id, Joint::kRestarts));
+  ASSERT_GT(head().to, kShowBegins + 1min);
+  EXPECT_TRUE(source->fetch_slice("", name, {}, {}).file == before.file);
 }
 
 // As after a failover to a server whose transcoder was running.

@@ -16,7 +16,7 @@ struct Recorded {
   Disk disk;
   Archive own = Archive::open(folder, disk).value();
   Archive copies = Archive::open_copies(folder, disk).value();
-  std::shared_ptr<past::Source> source;
+  std::shared_ptr<past::ArchiveSource> source;
 
   Recorded() { open(); }
 

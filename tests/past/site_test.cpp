@@ -18,11 +18,16 @@ constexpr std::size_t kSliceBytes = 100'000;
 
 struct CountingSource : Source {
   std::atomic<int> fetches = 0;
+  bool has_ended = false;
   std::future<bool> verdict;  // If set, the next slice arrives in parts, and this says whether it is true.
 
   Answer fetch_head(const std::string&, const std::stop_token&) override {
     return {Answer::Kind::kFound, "head", false,
-            Head{.event = "1", .from = kShowBegins, .to = kShowBegins + 1h, .rungs = {{"r0"}}}};
+            Head{.event = "1",
+                 .from = kShowBegins,
+                 .to = kShowBegins + 1h,
+                 .ended = has_ended,
+                 .rungs = {{"r0"}}}};
   }
   Answer fetch_slice(const std::string&, const SliceName&, const std::stop_token&,
                      const http::Client::Progress& progress) override {
@@ -144,6 +149,20 @@ TEST_F(PastSite, ATicketBuysAFolderThatAllShareAndThatExpires) {
   EXPECT_EQ(get(slice).status, 200);
   wall += Access::kFolderPeriod;
   EXPECT_EQ(get(slice).status, 403);
+}
+
+TEST_F(PastSite, AnEdgeDoesNotPassForAnOrigin) {
+  ASSERT_EQ(get("head").status, 200);
+  EXPECT_EQ(get("head", std::string{kOnlyOrigins}).status, 421);
+}
+
+TEST_F(PastSite, AReplayIsGoneOnceTheNextEventIsOnAirThoughAnOriginStillOffersIt) {
+  source->has_ended = true;
+  site.set_event({.beacon{{.first_segment = 5, .end = 5}}});
+  ASSERT_EQ(get(slice_at(0s)).status, 200);
+  site.set_event({.beacon{{.first_segment = 1000}}});
+  EXPECT_EQ(get(slice_at(0s)).status, 503);
+  EXPECT_EQ(get("head").status, 503);
 }
 
 TEST(PastStore, DropsTheLeastRecentlyUsedSlice) {

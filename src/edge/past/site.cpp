@@ -29,6 +29,11 @@ http::Response found(const Store::File& file, std::string cache) {
 Site::Site(const ChannelId& channel, std::shared_ptr<Source> source)
     : root_(fmt::format("/{}/past/", to_hex(channel))), access_(channel), store_(std::move(source)) {}
 
+void Site::set_event(const EventState& event) {
+  access_.set_event(event);
+  store_.note_run(event.beacon.beacon.end ? 0 : event.beacon.beacon.first_segment);
+}
+
 void Site::set_bandwidth(Rate bandwidth) {
   bytes_per_second_ = static_cast<double>(std::max<std::int64_t>(bandwidth.bytes_in(1s), 1));
   bytes_.set_rate(bytes_per_second_);
@@ -55,6 +60,8 @@ http::Response Site::respond(Instant now, EventTime wall_clock, const http::Requ
 }
 
 http::Response Site::route(Instant now, EventTime wall_clock, const http::Request& request) {
+  if (request.query == kOnlyOrigins && !store_.has_archive())
+    return {.status = 421, .body = "this server is no origin\n"};
   // An edge drains its live viewers at the end too, but stays for the replay.
   if (is_drained_ && !(store_.head() && store_.head()->ended))
     return {.status = 503, .body = "this server is stopping\n"};

@@ -7,6 +7,9 @@
 
 namespace mixcast::past {
 
+// In a request for the head: only a server that has the archive may answer.
+inline constexpr std::string_view kOnlyOrigins = "origin=1";
+
 struct Answer {
   enum class Kind {
     kLater,  // It cannot be had now.
@@ -25,6 +28,7 @@ struct Answer {
 class Source {
  public:
   virtual ~Source() = default;
+  [[nodiscard]] virtual bool is_archive() const { return false; }
   [[nodiscard]] virtual Answer fetch_head(const std::string& folder, const std::stop_token& stop) = 0;
   // `progress` may get the file as it arrives, before it is verified.
   [[nodiscard]] virtual Answer fetch_slice(const std::string& folder, const SliceName& name,

@@ -33,7 +33,7 @@ void Store::refresh_head(Instant now, const std::string& folder, Duration most_a
   if (head_fetch_.valid() && is_done(head_fetch_)) {
     Answer answer = head_fetch_.get();
     head_checked_ = now;
-    if (answer.kind != Kind::kLater) {
+    if (answer.kind != Kind::kLater && !is_outdated(answer.head)) {
       head_heard_ = now;
       head_ = std::move(answer.head);
       head_file_ = std::make_shared<const std::string>(std::move(answer.file));
@@ -43,6 +43,17 @@ void Store::refresh_head(Instant now, const std::string& folder, Duration most_a
   if (head_fetch_.valid() || now - head_asked_ < most_age) return;
   head_asked_ = now;
   head_fetch_ = in_background([this, folder] { return source_->fetch_head(folder, stop_.get_token()); });
+}
+
+void Store::note_run(SegmentId first) {
+  run_ = first;
+  if (!is_outdated(head_)) return;
+  head_.reset();
+  head_asked_ = head_checked_ = head_heard_ = kLongAgo;
+}
+
+bool Store::is_outdated(const std::optional<Head>& head) const {
+  return head && head->ended && head->last < run_;
 }
 
 Store::Entry Store::slice(Instant now, const std::string& folder, const SliceName& name) {

@@ -28,6 +28,9 @@ class Store {
 
   // Fetches the head if it is older than that.
   void refresh_head(Instant now, const std::string& folder, Duration most_age);
+  // A run that begins there is on air, so an event that has ended below it is offered no more.
+  void note_run(SegmentId first);
+  [[nodiscard]] bool has_archive() const { return source_->is_archive(); }
   // The last that came. Nothing if rewind is off, or no source has answered yet.
   [[nodiscard]] const std::optional<Head>& head() const { return head_; }
   [[nodiscard]] const File& head_file() const { return head_file_; }
@@ -48,6 +51,7 @@ class Store {
 
   [[nodiscard]] Answer fetch_into(http::ArrivingBody& body, const std::string& folder,
                                   const SliceName& name) const;
+  [[nodiscard]] bool is_outdated(const std::optional<Head>& head) const;
   void collect_slices(Instant now);
   void drop(Entries::iterator entry);
 
@@ -55,6 +59,7 @@ class Store {
   std::size_t most_bytes_;
   std::optional<Head> head_;
   File head_file_;
+  SegmentId run_ = 0;
   Instant head_asked_ = kLongAgo;
   Instant head_checked_ = kLongAgo;
   Instant head_heard_ = kLongAgo;

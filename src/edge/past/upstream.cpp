@@ -25,14 +25,16 @@ class Upstream final : public Source {
 
   // An origin that is cut off from its partners still answers, so the others are asked when one has no news.
   Answer fetch_head(const std::string& folder, const std::stop_token& stop) override {
+    std::string path = folder + std::string{kHeadName};
+    if (options_.are_guessed) path += fmt::format("?{}", kOnlyOrigins);
     Answer best;
     for (const std::string& origin : origins()) {
       if (stop.stop_requested()) break;
       if (best.head && failed_.contains(origin) && host_now() < failed_[origin] + kRestAfterFailure) continue;
-      http::Client::Answer got = get(origin, folder + std::string{kHeadName}, kHeadPatience, stop);
-      if (got.status == 404 && !best.head) return follow(origin), Answer{Kind::kAbsent};
+      http::Client::Answer got = get(origin, path, kHeadPatience, stop);
+      if (got.status == 404 && !best.head) best.kind = Kind::kAbsent;
       const std::optional<Head> head = verify_head(channel_, got.body);
-      if (!head) failed_[origin] = host_now();
+      if (!head && got.status != 503) failed_[origin] = host_now();
       if (!head || (best.head && progress_of(*head) <= progress_of(*best.head))) continue;
       follow(origin);
       best = {Kind::kFound, std::move(got.body), false, head};
@@ -130,12 +132,12 @@ class Upstream final : public Source {
 
 }  // namespace
 
-std::vector<std::string> origins_at(const std::vector<std::string>& trackers) {
-  std::vector<std::string> urls;
+void guess_origins(UpstreamOptions& options, const std::vector<std::string>& trackers) {
+  if (!options.origins.empty()) return;
+  options.are_guessed = true;
   for (const char* scheme : {"http://", "https://"}) {
-    for (const std::string& tracker : trackers) urls.push_back(scheme + tracker);
+    for (const std::string& tracker : trackers) options.origins.push_back(scheme + tracker);
   }
-  return urls;
 }
 
 std::shared_ptr<Source> make_upstream(const ChannelId& channel, UpstreamOptions options,

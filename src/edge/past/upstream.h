@@ -7,12 +7,14 @@ namespace mixcast::past {
 
 struct UpstreamOptions {
   std::vector<std::string> origins;  // The URLs of their web servers, without a path.
+  // Those are the hosts of the link's trackers, where an edge may answer too: even this very one.
+  bool are_guessed = false;
   Path cache_folder = "/var/tmp";
   std::uint64_t cache_mb = 50'000;
 };
 
-// Where `broadcast` has its web server by default, for each of a link's trackers.
-[[nodiscard]] std::vector<std::string> origins_at(const std::vector<std::string>& trackers);
+// If it names none: where `broadcast` has its web server by default, for each of a link's trackers.
+void guess_origins(UpstreamOptions& options, const std::vector<std::string>& trackers);
 
 // Takes the past from the origin whose archive is furthest ahead, verifies it, and keeps it on disk.
 // Unless `web_port` is 0, each origin's host is asked there too. It must outlive the source.

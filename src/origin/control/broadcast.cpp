@@ -78,6 +78,7 @@ class Director {
   void connect_standby(OriginOptions& origin) {
     origin.take_request = [&](Term term) { return controls_.orders.take_request(term); };
     origin.api_progress = [&] { return standby::ApiProgress{controls_.store->now()->settings.key_version}; };
+    origin.on_horizon = [&](const Horizon& horizon) { page_.set_horizon(horizon); };
     origin.on_standby = [&](const standby::Status& status) {
       stocktaker_.note(status);
       if (!rests_) room_.update(status);
@@ -290,6 +291,7 @@ Result<> run_event(Station& station, const std::vector<Address>& trackers, const
   const BroadcastOptions& options = station.options();
   const Identity& identity = station.identity();
   WatchPageOptions site = options.page;
+  site.has_partners = !options.origin.standby.partners.empty();
   site.on_air_at = last_on_air(options.origin.data);
   std::tie(site.past.folder, site.past.key) = std::pair{options.origin.data, identity.key};
   auto page = WatchPage::open(site, options.origin.listen, identity.link, trackers,

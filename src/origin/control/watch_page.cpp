@@ -80,6 +80,7 @@ struct WatchPage::Site {
   std::mutex mutex;  // For the next two, which the origin's thread reads.
   StreamSite::Stats stats;
   std::vector<Address> visits;
+  std::shared_ptr<past::ArchiveSource> archive;  // Null without rewind.
 
   http::Response respond(const http::Request& request) {
     if (request.path == page.folder() + "event.json") {
@@ -93,8 +94,8 @@ struct WatchPage::Site {
   void add(Instant now, const Body& body) {
     page.stream().add(now, body);
     page.hls().add(now, body);
-    if (body.header().size == 0) return page.hls().show(Ended{});
     if (body.rung() != kWholeStream) return;
+    if (body.header().size == 0) return page.hls().show(Ended{});
     std::deque<ViewerEvent> events;
     Unpacker unpacker{events};
     unpacker.play(now, body, {}, now, SwitchReason::kChoice);
@@ -131,7 +132,9 @@ Result<WatchPage> WatchPage::open(const WatchPageOptions& options, const Address
       new Site{.page{event.channel, std::move(*doors)}, .details = details, .on_air_at = options.on_air_at}};
   site->page.description()["fallbacks"] = options.fallbacks;
   if (options.past.window > 0s) {
-    site->page.offer_past(past::make_archive_source(options.past, wall_clock()));
+    site->archive = past::make_archive_source(options.past, wall_clock());
+    if (options.has_partners) site->archive->set_horizon(Horizon::unknown());
+    site->page.offer_past(site->archive);
     site->page.description()["rewind"] = nlohmann::json::object();
   }
   site->note({});
@@ -194,6 +197,10 @@ void WatchPage::set_event(const std::optional<EventState>& event) {
 void WatchPage::add(const Body& body) {
   server_.post([site = site_, body] { site->add(host_now(), body); });
   server_.ask_again();
+}
+
+void WatchPage::set_horizon(const Horizon& horizon) {
+  if (site_->archive) site_->archive->set_horizon(horizon);
 }
 
 StreamSite::Stats WatchPage::stream_stats() const {

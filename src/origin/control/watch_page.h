@@ -18,6 +18,7 @@ struct WatchPageOptions {
   std::vector<std::string> fallbacks;  // The URLs of relays' sites.
   std::string safety_net;              // The URL of one, or of a CDN in front of it.
   Instant on_air_at = kLongAgo;        // When the event was last on the air, before this process began.
+  bool has_partners = false;
   past::ArchiveOptions past;
 };
 
@@ -54,6 +55,7 @@ class WatchPage {
   [[nodiscard]] bool has_begun() const;
   void set_event(const std::optional<EventState>& event);
   void add(const Body& body);
+  void set_horizon(const Horizon& horizon);
   // As of a moment ago.
   [[nodiscard]] StreamSite::Stats stream_stats() const;
   // Holds the page's downloads, the HTTP streams and the past to what the mesh, which now sends at `used`,

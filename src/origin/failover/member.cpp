@@ -1,5 +1,8 @@
 #include "origin/failover/member.h"
 
+#include "media/skew.h"
+#include "origin/archive/catalog.h"
+
 namespace mixcast::standby {
 namespace {
 
@@ -56,6 +59,7 @@ void Member::advance(Instant now, const Fitness& health) {
   remember_words();
   hear_of_end(now);
   note_terms(now, health.clock);
+  widen_horizon(now);
   detour_.advance(now, election_.clearance().waiting(), partners_.all());
   State told = state();
   told.receipt = receipt(now);
@@ -88,6 +92,37 @@ Fitness Member::complete(Instant now, Fitness fitness) const {
   fitness.noted_term = is_noted ? next : 0;
   fitness.highest_term = std::max(fitness.highest_term, shelf.stored_term());
   return fitness;
+}
+
+// A disk that lacks a successor's run may have segments in its place that were never published.
+void Member::widen_horizon(Instant now) {
+  const Clearance& clearance = election_.clearance();
+  const Record& record = registrar_.record();
+  const Progress stored = copier_.shelf().stored();
+  const auto widen = [&](Witness published, EventTime settled) {
+    horizon_ = {{std::max(horizon_.published.number, published.number),
+                 std::max(horizon_.published.born, published.born)},
+                std::max(horizon_.settled, settled)};
+  };
+  if (state().role == Role::kActing) {
+    const auto& waiting = clearance.waiting();
+    const Witness cleared = waiting.empty()
+                                ? Witness{stored.number, stored.born}
+                                : Witness{waiting.front().segment.id - 1, waiting.front().segment.born - 1us};
+    widen(cleared, clearance.without() == 0 && !completeness_.incomplete() ? cleared.born : EventTime{});
+  }
+  if (completeness_.incomplete()) return;
+  const Partner* primary = find(now, [](const State& each) { return each.acts(); });
+  const bool follows = primary != nullptr && primary->state.role == Role::kActing &&
+                       primary->state.term == election_.confirmed_term() && !primary->state.withholds &&
+                       gets_copies(now);
+  if (follows || (primary == nullptr && !state().acts() && completeness_.is_level_with_all()))
+    widen({stored.number, stored.born}, stored.born);
+  // A successor that lacks a segment publishes its own input in that place, but only as far back as it has
+  // that in memory. And it is elected after this record.
+  if (contains(copier_.shelf().held(), record.published.number))
+    widen(state().acts() ? Witness{} : Witness{record.published.number, record.published.born},
+          record.published.born - kLongestKept - kMostSkew);
 }
 
 // Only the organizer closes an input that may go on.

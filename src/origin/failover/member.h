@@ -1,5 +1,6 @@
 #pragma once
 
+#include "origin/archive/horizon.h"
 #include "origin/failover/completeness.h"
 #include "origin/failover/detour.h"
 #include "origin/failover/election.h"
@@ -85,6 +86,7 @@ class Member {
   // Whether it and its partners have each other's kept input.
   void note_input_copied(bool copied) { input_is_copied_ = copied; }
   [[nodiscard]] Status status(Instant now) const;
+  [[nodiscard]] const Horizon& horizon() const { return horizon_; }
 
   [[nodiscard]] Election& election() { return election_; }
   [[nodiscard]] const Election& election() const { return election_; }
@@ -95,6 +97,7 @@ class Member {
   [[nodiscard]] Fitness complete(Instant now, Fitness fitness) const;
   [[nodiscard]] bool shares_event_with(const Partner& partner) const;
   void remember_words();
+  void widen_horizon(Instant now);
   void hear_of_end(Instant now);
   [[nodiscard]] Seals::View seals_view(Instant now, std::optional<EventTime> clock) const;
   void note_terms(Instant now, std::optional<EventTime> clock);
@@ -109,6 +112,7 @@ class Member {
   Detour detour_;
   Completeness completeness_;
   Seals seals_;
+  Horizon horizon_ = Horizon::unknown();
   std::map<Term, Partner> holders_;  // As last heard. Also those that may win their next term.
   Rate copy_rate_;
   Instant disk_since_;

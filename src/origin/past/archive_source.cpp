@@ -11,6 +11,9 @@ namespace {
 
 using Kind = Answer::Kind;
 
+// A successor may publish its predecessor's last frames again, under numbers of its own.
+constexpr Duration kRepublished = 500ms;
+
 // The index takes less than the media.
 void limit_size(std::vector<Segment>& segments) {
   std::size_t bytes = 0;
@@ -25,28 +28,39 @@ EventMap::Reading read_lead_in(const EventMap& map, std::size_t keyframe) {
   return map.read_between(std::max<std::size_t>(near, 1) - 1, keyframe);
 }
 
-class ArchiveSource final : public Source {
+class SliceCutter final : public ArchiveSource {
  public:
-  ArchiveSource(ArchiveOptions options, EventTime opened) : options_(std::move(options)), opened_(opened) {
+  SliceCutter(ArchiveOptions options, EventTime opened) : options_(std::move(options)), opened_(opened) {
     // The event's clock may be ahead of this machine's.
     for (const EventTime end : read_notes(options_.folder).value_or(Notes{}).times_of_ends())
       opened_ = std::max(opened_, end + 1ms);
   }
 
+  void set_horizon(const Horizon& horizon) override {
+    const std::scoped_lock lock{mutex_};
+    horizon_ = horizon;
+  }
+
   Answer fetch_head(const std::string& /*folder*/, const std::stop_token& /*stop*/) override {
     const std::shared_ptr<const View> before = view();
+    std::unique_lock lock{mutex_};
+    Horizon horizon = horizon_;  // Before the map, which then has all that it speaks of.
+    lock.unlock();
     auto map = EventMap::read(options_.folder, before->map);
     if (!map) return {};
-    const Head head = head_of(*map, before->head);
-    const std::scoped_lock lock{mutex_};
-    view_ = std::make_shared<const View>(View{std::move(*map), head});
+    if (map->is_closed()) horizon = {};
+    const bool is_on = !map->keyframes().empty() && !was_over(*map->event());
+    if (is_on && horizon.published.number == 0) return {};
+    const Head head = is_on ? head_of(*map, horizon.published, before->head) : Head{.to = opened_};
+    lock.lock();
+    view_ = std::make_shared<const View>(View{std::move(*map), head, horizon.settled});
     return {Kind::kFound, sign_head(options_.key, head), false, head};
   }
 
   Answer fetch_slice(const std::string& /*folder*/, const SliceName& name, const std::stop_token& stop,
                      const http::Client::Progress& /*progress*/) override {
     const std::shared_ptr<const View> held = view();
-    const auto& [map, head] = *held;
+    const auto& [map, head, settled] = *held;
     if (!head.covers(name)) return {Kind::kAbsent};
     // So the past takes at most two cores, however many ask.
     const std::scoped_lock turn{cores_[next_core_++ % cores_.size()]};
@@ -56,10 +70,15 @@ class ArchiveSource final : public Source {
     // A hole just before its first keyframe may hide an earlier one.
     EventMap::Reading lead_in = read_lead_in(map, first);
     EventMap::Reading own = map.read_between(first, end);
-    Slice slice{.is_final = (first > 0 || map.has_beginning()) && lead_in.is_whole && own.is_whole};
+    const EventTime until = end < map.keyframes().size() ? map.keyframes()[end].born + kRepublished : head.to;
+    Slice slice{.is_final = (first > 0 || map.has_beginning()) && lead_in.is_whole && own.is_whole &&
+                            until <= settled};
     if (first > 0) slice.previous = slot_at(map.keyframes()[first - 1].born);
     if (end < map.keyframes().size()) slice.next = slot_at(map.keyframes()[end].born);
-    slice.segments = slicer_for(map, std::move(lead_in), std::move(own)).versions_of(name.rung);
+    if (first < end)
+      slice.segments =
+          RungSlicer{names_at(map, first), std::move(lead_in.segments), std::move(own.segments)}.versions_of(
+              name.rung);
     limit_size(slice.segments);
     return {Kind::kFound, sign_slice(options_.key, name, slice), slice.is_final};
   }
@@ -68,6 +87,7 @@ class ArchiveSource final : public Source {
   struct View {
     EventMap map;
     Head head;
+    EventTime settled;
   };
 
   std::shared_ptr<const View> view() {
@@ -80,19 +100,22 @@ class ArchiveSource final : public Source {
            opened_;
   }
 
-  [[nodiscard]] Head head_of(const EventMap& map, const Head& before) const {
-    if (map.keyframes().empty() || was_over(*map.event())) return {.to = opened_};
+  [[nodiscard]] Head head_of(const EventMap& map, Witness published, const Head& before) const {
     const Catalog::Entry& event = *map.event();
-    const EventTime newest = map.keyframes().back().born;
+    const EventTime last_born =
+        std::min(event.last_born, event.end ? event.end->time.value_or(event.last_born) : event.last_born);
+    const bool ended = event.end && last_born <= published.born;
+    const std::size_t offered =
+        ended ? map.keyframes().size() : map.keyframe_from(published.born - kRepublished);
+    if (offered == 0) return {.to = opened_};
+    const EventTime newest = map.keyframes()[offered - 1].born;
     Head head{.event = fmt::format("{}-{:016x}", event.id.ordinal, event.id.random),
               .began = event.began,
               .from = map.keyframes()[map.keyframe_from(newest - options_.window)].born,
-              .to = event.end ? std::max(newest,
-                                         std::min(event.last_born, event.end->time.value_or(event.last_born)))
-                              : newest,
+              .to = ended ? std::max(newest, last_born) : newest,
               .first = map.lowest(),
-              .last = event.highest,
-              .ended = event.end.has_value(),
+              .last = std::min(event.highest, published.number),
+              .ended = ended,
               .window = options_.window,
               .cdn = options_.cdn};
     if (head.event == before.event) head.rungs = before.rungs;
@@ -103,20 +126,23 @@ class ArchiveSource final : public Source {
   // A rung that the encoder has dropped stays on offer, since the past has it.
   void add_rungs(Ladder& known, const EventMap& map) const {
     const std::size_t first = std::max<std::size_t>(map.keyframes().size(), 2) - 2;
-    Ladder rungs = rungs_on_offer(
-        slicer_for(map, read_lead_in(map, first), map.read_between(first, first + 1)).ladder());
-    if (rungs.size() >= known.size()) known = std::move(rungs);
+    Ladder rungs = rungs_on_offer(RungSlicer{names_at(map, first), read_lead_in(map, first).segments,
+                                             map.read_between(first, first + 1).segments}
+                                      .ladder());
+    // The lead-in may be another ladder's.
+    const bool is_mixed = first > 0 && !known.empty() && names_at(map, first - 1) != names_at(map, first);
+    if (rungs.size() >= known.size() && !is_mixed) known = std::move(rungs);
   }
 
-  [[nodiscard]] RungSlicer slicer_for(const EventMap& map, EventMap::Reading lead_in,
-                                      EventMap::Reading own) const {
-    return {rung_names_at(options_.folder, map.event()->last_born), std::move(lead_in.segments),
-            std::move(own.segments)};
+  // For video without a label: the names that the rungs had when that keyframe was born.
+  [[nodiscard]] std::vector<std::string> names_at(const EventMap& map, std::size_t keyframe) const {
+    return rung_names_at(options_.folder, map.keyframes()[keyframe].born);
   }
 
   const ArchiveOptions options_;
   EventTime opened_;
   std::mutex mutex_;
+  Horizon horizon_;
   std::shared_ptr<const View> view_ = std::make_shared<View>();
   std::array<std::mutex, 2> cores_;
   std::atomic<std::size_t> next_core_ = 0;
@@ -124,8 +150,8 @@ class ArchiveSource final : public Source {
 
 }  // namespace
 
-std::shared_ptr<Source> make_archive_source(ArchiveOptions options, EventTime opened) {
-  return std::make_shared<ArchiveSource>(std::move(options), opened);
+std::shared_ptr<ArchiveSource> make_archive_source(ArchiveOptions options, EventTime opened) {
+  return std::make_shared<SliceCutter>(std::move(options), opened);
 }
 
 }  // namespace mixcast::past

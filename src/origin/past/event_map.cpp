@@ -17,7 +17,12 @@ Result<EventMap> EventMap::read(const Path& folder, const EventMap& before) {
   EventMap map;
   if (catalog.events().empty()) return map;
   map.event_ = catalog.events().back();
-  map.add_stretches(catalog);
+  map.is_closed_ = catalog.holds_all_of(catalog.events().back());
+  const auto lowest = std::ranges::find(catalog.runs(), catalog.events().size() - 1, &StoredRun::event);
+  map.lowest_ = lowest != catalog.runs().end() ? lowest->first : 0;
+  Stretches stretches = find_stretches(catalog);
+  map.stretches_ = std::move(stretches.all);
+  map.has_beginning_ = stretches.has_beginning;
   for (ChunkSummary& chunk : *chunks) map.add_chunk(std::move(chunk), before);
   const auto order = [](const Keyframe& each) { return std::pair{each.stretch, each.number}; };
   std::ranges::sort(map.keyframes_, {}, order);
@@ -25,33 +30,6 @@ Result<EventMap> EventMap::read(const Path& folder, const EventMap& before) {
   // A successor's clock may be behind.
   for (EventTime latest; Keyframe & each : map.keyframes_) each.born = latest = std::max(latest, each.born);
   return map;
-}
-
-void EventMap::add_stretches(const Catalog& catalog) {
-  std::vector<StoredRun> runs;
-  std::ranges::copy_if(catalog.runs(), std::back_inserter(runs),
-                       [&](const StoredRun& run) { return run.event + 1 == catalog.events().size(); });
-  lowest_ = runs.empty() ? 0 : runs.front().first;
-  std::erase_if(
-      runs, [&](const StoredRun& run) { return run.is_gone() || catalog.overruns(run.first, run.began); });
-  std::ranges::stable_sort(runs, {}, &StoredRun::began);
-  for (const StoredRun& run : runs) {
-    const bool follows_hole = run.previous != 0 && catalog.holder_of(run.previous) == nullptr;
-    if (stretches_.empty()) {
-      has_beginning_ = !follows_hole || run.follows_end() || run.joint == Joint::kBeginsArchive;
-    } else {
-      Stretch& before = stretches_.back();
-      const bool is_spliced =
-          run.joint == Joint::kExact && before.first <= run.previous && run.previous <= before.last;
-      if (is_spliced) before.last = run.previous;
-      if (!is_spliced) before.until = std::min(before.until, run.began);
-      before.precedes_hole = follows_hole;
-    }
-    stretches_.push_back({run.first, run.last});
-    if (catalog.overruns(run.last, run.last_born)) stretches_.back().until = *event_->end->time;
-  }
-  if (event_->end && !stretches_.empty())
-    stretches_.back().precedes_hole = catalog.holder_of(event_->end->last) == nullptr;
 }
 
 void EventMap::add_chunk(ChunkSummary chunk, const EventMap& before) {
@@ -74,7 +52,7 @@ void EventMap::add_chunk(ChunkSummary chunk, const EventMap& before) {
   for (std::size_t i = 0; i < stretches_.size(); ++i) {
     const Stretch& stretch = stretches_[i];
     for (const auto& [number, born, offset] : chunk.keyframes) {
-      if (stretch.first <= number && number <= stretch.last && born < stretch.until)
+      if (stretch.first <= number && number <= stretch.last && stretch.from <= born && born < stretch.until)
         keyframes_.push_back({born, number, i});
     }
   }
@@ -98,6 +76,11 @@ EventMap::Reading EventMap::read_between(std::size_t first, std::size_t end) con
   for (std::size_t i = from.stretch; i <= to.stretch; ++i) {
     const Stretch& stretch = stretches_[i];
     SegmentId expected = i == from.stretch ? from.number : stretch.first;
+    if (i != from.stretch && stretch.from != EventTime::min()) {
+      const auto keyframe = std::ranges::lower_bound(keyframes_, i, {}, &Keyframe::stretch);
+      expected = keyframe != keyframes_.end() && keyframe->stretch == i ? keyframe->number : stretch.last + 1;
+    }
+    reading.is_whole = reading.is_whole && !stretch.is_in_doubt;
     const SegmentId last =
         std::min({stretch.last, i == to.stretch ? to.number - 1 : stretch.last, expected + kMostSegments});
     for (auto& [number, segment] : read_numbers(expected, last)) {

@@ -1,11 +1,11 @@
 #pragma once
 
-#include "origin/archive/catalog.h"
+#include "origin/past/stretches.h"
 
 namespace mixcast::past {
 
 // Where the keyframes of an archive's last event lie, so that the video between two of them takes one short
-// read, however long the event is. Of two versions that a failover has left, it has the successor's.
+// read, however long the event is.
 class EventMap {
  public:
   struct Keyframe {
@@ -25,6 +25,8 @@ class EventMap {
   [[nodiscard]] const std::optional<Catalog::Entry>& event() const { return event_; }
   [[nodiscard]] SegmentId lowest() const { return lowest_; }
   [[nodiscard]] bool has_beginning() const { return has_beginning_; }
+  // Whether it has ended, and all of it is here.
+  [[nodiscard]] bool is_closed() const { return is_closed_; }
   // In the order of play, which is that of their births.
   [[nodiscard]] const std::vector<Keyframe>& keyframes() const { return keyframes_; }
   // The place of the first that is born then or later.
@@ -33,21 +35,13 @@ class EventMap {
   [[nodiscard]] Reading read_between(std::size_t first, std::size_t end) const;
 
  private:
-  // What is played of a StoredRun.
-  struct Stretch {
-    SegmentId first = 0;
-    SegmentId last = 0;
-    EventTime until = EventTime::max();
-    bool precedes_hole = false;
-  };
-
-  void add_stretches(const Catalog& catalog);
   void add_chunk(ChunkSummary chunk, const EventMap& before);
   [[nodiscard]] std::map<SegmentId, Segment> read_numbers(SegmentId first, SegmentId last) const;
 
   std::optional<Catalog::Entry> event_;
   SegmentId lowest_ = 0;
   bool has_beginning_ = false;
+  bool is_closed_ = false;
   std::vector<Stretch> stretches_;
   std::map<std::string, ChunkSummary> chunks_;  // By path. Each has all its keyframes.
   std::vector<Keyframe> keyframes_;
