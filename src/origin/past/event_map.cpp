@@ -75,11 +75,7 @@ EventMap::Reading EventMap::read_between(std::size_t first, std::size_t end) con
   bool decodable = true;
   for (std::size_t i = from.stretch; i <= to.stretch; ++i) {
     const Stretch& stretch = stretches_[i];
-    SegmentId expected = i == from.stretch ? from.number : stretch.first;
-    if (i != from.stretch && stretch.from != EventTime::min()) {
-      const auto keyframe = std::ranges::lower_bound(keyframes_, i, {}, &Keyframe::stretch);
-      expected = keyframe != keyframes_.end() && keyframe->stretch == i ? keyframe->number : stretch.last + 1;
-    }
+    SegmentId expected = i == from.stretch ? from.number : beginning_of(i);
     reading.is_whole = reading.is_whole && !stretch.is_in_doubt;
     const SegmentId last =
         std::min({stretch.last, i == to.stretch ? to.number - 1 : stretch.last, expected + kMostSegments});
@@ -92,6 +88,13 @@ EventMap::Reading EventMap::read_between(std::size_t first, std::size_t end) con
     if (expected <= last || (leaves_stretch && stretch.precedes_hole)) decodable = reading.is_whole = false;
   }
   return reading;
+}
+
+SegmentId EventMap::beginning_of(std::size_t stretch) const {
+  if (stretches_[stretch].from == EventTime::min()) return stretches_[stretch].first;
+  const auto keyframe = std::ranges::lower_bound(keyframes_, stretch, {}, &Keyframe::stretch);
+  return keyframe != keyframes_.end() && keyframe->stretch == stretch ? keyframe->number
+                                                                      : stretches_[stretch].last + 1;
 }
 
 // A copy may stand in for a damaged record.

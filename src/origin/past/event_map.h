@@ -35,6 +35,7 @@ class EventMap {
   [[nodiscard]] Reading read_between(std::size_t first, std::size_t end) const;
 
  private:
+  [[nodiscard]] SegmentId beginning_of(std::size_t stretch) const;
   void add_chunk(ChunkSummary chunk, const EventMap& before);
   [[nodiscard]] std::map<SegmentId, Segment> read_numbers(SegmentId first, SegmentId last) const;
 

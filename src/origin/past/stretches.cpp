@@ -6,8 +6,8 @@ namespace mixcast::past {
 namespace {
 
 bool is_within(const StoredRun& run, SegmentId number) { return run.first <= number && number <= run.last; }
-bool is_spliced(const StoredRun& before, const StoredRun& run) {
-  return run.joint == Joint::kExact && is_within(before, run.previous);
+bool is_spliced(const StoredRun& run, const StoredRun& next) {
+  return next.joint == Joint::kExact && is_within(run, next.previous);
 }
 // A longer run has had final slices, so it stays whatever turns up.
 bool is_brief(const StoredRun& run) { return run.last_born - run.began < kLongestKept; }
@@ -60,49 +60,55 @@ SegmentId last_published(const Notes& notes, const StoredRun& run, const StoredR
   return std::min(run.last, std::max({*known, next.previous, run.first - 1}));
 }
 
+bool follows_hole(const Catalog& catalog, const StoredRun& run) {
+  return run.previous != 0 && catalog.holder_of(run.previous) == nullptr;
+}
+
+// The part of a run that comes before `next`, or with null before the event's end.
+Stretch stretch_of(const Catalog& catalog, const StoredRun& run, const StoredRun* next) {
+  const std::optional<Catalog::End>& end = catalog.events().back().end;
+  Stretch stretch{run.first, run.last};
+  if (catalog.overruns(run.last, run.last_born)) stretch.until = *end->time;
+  if (next == nullptr) {
+    stretch.precedes_hole = end && catalog.holder_of(end->last) == nullptr;
+  } else if (is_spliced(run, *next)) {
+    stretch.last = next->previous;
+  } else {
+    stretch.last = last_published(catalog.notes(), run, *next);
+    stretch.until = std::min(stretch.until, next->began);
+    stretch.precedes_hole = follows_hole(catalog, *next);
+  }
+  return stretch;
+}
+
+// What the disk of an unreconciled term may yet change in that stretch.
+void add_doubts(const Catalog& catalog, Term open, const StoredRun& run, const StoredRun* next,
+                Stretch& stretch) {
+  if (next != nullptr && run.id.term < open && open < next->id.term) stretch.is_in_doubt = true;
+  const bool breaks_off = next != nullptr ? !is_spliced(run, *next) : catalog.events().back().end.has_value();
+  if (!breaks_off || open > run.id.term || !had_leave(catalog.notes(), open)) return;
+  stretch.precedes_hole = true;
+  if (open < run.id.term && is_brief(run)) stretch.is_in_doubt = true;
+}
+
 }  // namespace
 
 Stretches find_stretches(const Catalog& catalog) {
-  const Notes& notes = catalog.notes();
-  const std::optional<Catalog::End>& end = catalog.events().back().end;
   const std::vector<StoredRun> runs = played_runs(catalog);
   const std::set<Term> open = unreconciled_terms(catalog);
-  const auto follows_hole = [&](const StoredRun& run) {
-    return run.previous != 0 && catalog.holder_of(run.previous) == nullptr;
-  };
   if (runs.empty()) return {};
-
-  Stretches found{.has_beginning = !follows_hole(runs[0]) || runs[0].follows_end() ||
+  Stretches found{.has_beginning = !follows_hole(catalog, runs[0]) || runs[0].follows_end() ||
                                    runs[0].joint == Joint::kBeginsArchive};
   for (auto run = runs.begin(); run != runs.end(); ++run) {
     const StoredRun* next = run + 1 != runs.end() ? &run[1] : nullptr;
-    const EventTime until = next != nullptr ? next->began : EventTime::max();
-    Stretch& stretch = found.all.emplace_back(Stretch{run->first, run->last});
-    if (catalog.overruns(run->last, run->last_born)) stretch.until = *end->time;
-    stretch.precedes_hole =
-        next != nullptr ? follows_hole(*next) : end && catalog.holder_of(end->last) == nullptr;
-    stretch.is_in_doubt = next != nullptr && std::ranges::any_of(open, [&](Term term) {
-                            return run->id.term < term && term < next->id.term;
-                          });
-    if (next != nullptr && is_spliced(*run, *next)) {
-      stretch.last = next->previous;
-      continue;
-    }
-    stretch.until = std::min(stretch.until, until);
-    if (next != nullptr) stretch.last = last_published(notes, *run, *next);
+    found.all.push_back(stretch_of(catalog, *run, next));
+    for (const Term term : open) add_doubts(catalog, term, *run, next, found.all.back());
 
-    const auto may_have_gone_on = [&](Term term) { return term <= run->id.term && had_leave(notes, term); };
-    if ((next != nullptr || end) && std::ranges::any_of(open, may_have_gone_on)) {
-      stretch.precedes_hole = true;
-      stretch.is_in_doubt = stretch.is_in_doubt || (is_brief(*run) && *open.begin() < run->id.term);
-    }
     const auto replaced = std::find_if(
-        runs.begin(), run, [&](const StoredRun& each) { return has_outlasted(notes, each, *run); });
-    if (replaced == run) continue;
-    stretch.precedes_hole = true;
-    found.all.push_back(
-        {replaced->first, replaced->last, run->last_born,
-         catalog.overruns(replaced->last, replaced->last_born) ? std::min(until, *end->time) : until});
+        runs.begin(), run, [&](const StoredRun& each) { return has_outlasted(catalog.notes(), each, *run); });
+    if (replaced == run || (next != nullptr && is_spliced(*run, *next))) continue;
+    found.all.back().precedes_hole = true;
+    found.all.emplace_back(stretch_of(catalog, *replaced, next)).from = run->last_born;
   }
   return found;
 }
