@@ -7,25 +7,27 @@
 set -euo pipefail
 servers=("$@")
 
-# ask SERVER METHOD PATH [JSON]. Every request is safe to repeat.
+# ask SERVER METHOD PATH [JSON]. Every request is safe to repeat, and only 200 means that it is done.
 ask() {
   local answer
-  answer=$(curl -sS --fail-with-body --retry 5 --retry-connrefused --oauth2-bearer "$TOKEN" -X "$2" ${4:+--json "$4"} "$1/$3") ||
-    { echo "$2 $3: $answer" >&2; return 1; }
-  tail -n 1 <<<"$answer"
+  until [[ ${answer:-} = *200 ]]; do
+    answer=$(curl -sS --fail-with-body --retry 5 --retry-connrefused -w '%{http_code}' --oauth2-bearer "$TOKEN" -X "$2" ${4:+--json "$4"} "$1/$3") ||
+      { echo "$2 $3: $answer" >&2; return 1; }
+  done
+  grep . <<<"${answer%200}" | tail -n 1
 }
 
-# reach STATE METHOD PATH. One server passes an order on to the other, but only each can say that it has carried it out.
+# reach METHOD PATH. One server passes an order on to the other, but only each can say that it has carried it out.
 reach() {
   for server in "${servers[@]}"; do
-    while event=$(ask "$server" "$2" "$3") || exit; [ "$(jq -r .state <<<"$event")" != "$1" ]; do sleep 1; done
+    event=$(ask "$server" "$1" "$2")
   done
 }
 
 while read -r video title; do
   id=$(ask "$1" GET status | jq '.event | if .state == "ended" then .id + 1 else .id end')
   ask "$1" PATCH page "$(jq -n --arg title "$title" '{$title}')" >/dev/null
-  reach open PUT "events/$id"
+  reach PUT "events/$id"
 
   # A key for each match keeps the last match's crew off the air.
   key=$(od -An -N12 -tx1 /dev/urandom | tr -d ' ')
@@ -37,6 +39,6 @@ while read -r video title; do
   done
   ffmpeg -nostdin -v error -re -i "$video" -map 0 -c copy -tag:v 7 -tag:a 10 -f tee "$outputs"
 
-  reach ended POST "events/$id/end"
+  reach POST "events/$id/end"
   echo "$(jq .recording <<<"$event") $title"
 done

@@ -2,6 +2,7 @@
 
 const headers = { Authorization: `Bearer ${location.pathname.split("/").at(-2)}` };
 const NO_ANSWER = "“mixcast broadcast” did not confirm that. Check that it is running, and try again.";
+const NOT_YET = "That is not complete yet. Keep this server and its standby running, and see the warnings on this page.";
 
 let answeredOrders = 0;
 
@@ -32,7 +33,7 @@ export async function follow(path, render) {
 }
 
 /**
- * Resolves to whether it was done. If not, the organizer is told why.
+ * Resolves to whether it was done, or to null if that is not known. The organizer is told of all but success.
  * @param {string} method
  * @param {string} path
  * @param {object} [content] A file, or else JSON.
@@ -41,11 +42,12 @@ export async function order(method, path, content) {
   const body = content instanceof Blob ? content : JSON.stringify(content);
   try {
     const answer = await fetch(`../api/v1/${path}`, { method, headers, body, signal: AbortSignal.timeout(20_000) });
-    if (!answer.ok) alert(`That was not done: ${(await answer.json()).error.message}`);
-    return answer.ok;
+    if (answer.status === 202) alert(NOT_YET);
+    if (!answer.ok) alert(`That was not ${answer.status === 503 ? "confirmed" : "done"}: ${(await answer.json()).error.message}`);
+    return [202, 503].includes(answer.status) ? null : answer.ok;
   } catch {
     alert(NO_ANSWER);
-    return false;
+    return null;
   } finally {
     answeredOrders++;
   }

@@ -33,7 +33,8 @@ field("page").addEventListener("submit", async (event) => {
   event.preventDefault();
   const sent = new Map(Array.from(unsaved, (id) => [id, field(id).value]));
   const start = sent.get("starts-at");
-  await order("PATCH", "page", { title: sent.get("title"), starts_at: start === "" ? null : start && new Date(start).toISOString() });
+  const outcome = await order("PATCH", "page", { title: sent.get("title"), starts_at: start === "" ? null : start && new Date(start).toISOString() });
+  if (outcome === null) return;
   // Whether it was taken or refused, the field shows what is stored, unless the organizer has typed on.
   for (const [id, value] of sent) {
     if (field(id).value !== value) continue;

@@ -4,7 +4,7 @@
 
 **Cause.** Every numeric flag was read as a double and written out again, which dropped `.000` before the whole number was parsed.
 
-**Fix.** The point stays, so every setting for a whole number refuses it. TOML does not tell `5.0` from `5.000`, so both are refused.
+**Fix.** The point stays, so every setting for a whole number refuses it. The first fix refused every point, since a TOML number's value does not tell `5.0` from `5.000`. That refused `500.0`, which had worked. Now only a point before three digits is refused, and TOML's numbers are read as they are written.
 
 **Test.** `ServersFiles.FiveThousandWithAPoint*`.
 

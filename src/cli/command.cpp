@@ -52,9 +52,9 @@ CLI::Validator decimal(double least, double most) {
     const auto [stop, error] = std::from_chars(text.data(), end, value);
     if (stop != end || error != std::errc{} || !(least <= value && value <= most))
       return fmt::format("'{}' is not a number from {} to {}", text, least, most);
-    // A point stays, so that a flag for whole numbers refuses it: many write five thousand as 5.000.
-    const bool has_point = text.find('.') != std::string::npos;
-    text = has_point && value == std::trunc(value) ? fmt::format("{:.1f}", value) : fmt::format("{}", value);
+    // Many write five thousand as 5.000. That point stays, so that a flag for whole numbers refuses it.
+    const bool is_grouped = text.size() > 4 && text[text.size() - 4] == '.';
+    text = is_grouped && value == std::trunc(value) ? fmt::format("{:.1f}", value) : fmt::format("{}", value);
     return std::string{};
   };
   return {check, ""};

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
+#include <fstream>
+
 #include "cli/command.h"
 
 namespace mixcast {
@@ -36,12 +38,23 @@ Result<> assign(CLI::Option& option, const Values& values, std::string_view sour
   return {};
 }
 
+// A number's value does not tell 5.0 from 5.000.
+std::string as_written(const toml::source_region& place) {
+  std::ifstream file{*place.path};
+  std::string line;
+  for (toml::source_index number = 0; number < place.begin.line; ++number) std::getline(file, line);
+  return line.erase(0, place.begin.column - 1).substr(0, place.end.column - place.begin.column);
+}
+
 Values values_of(const toml::node& node) {
   Values values;
   if (const toml::array* list = node.as_array()) {
     for (const toml::node& item : *list) std::ranges::copy(values_of(item), std::back_inserter(values));
   } else if (const auto text = node.value_exact<std::string>()) {
     values.push_back(*text);
+  } else if (node.is_floating_point()) {
+    values.push_back(as_written(node.source()));
+    std::erase_if(values.back(), [](char letter) { return letter == '_' || letter == '+'; });
   } else {
     values.push_back((std::ostringstream{} << toml::node_view{node}).str());
   }

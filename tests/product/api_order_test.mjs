@@ -57,6 +57,24 @@ describe("a confirmed change", { concurrency: 3 }, () => {
     assert.equal(await keyOf(await start(pair, 1, "--stream-key", "a-truly-new-flag")), "a-truly-new-flag");
   });
 
+  story("outlasts such a disk at a new address", async (show, pair, at) => {
+    await insist(await start(pair, 1), "PATCH", "page", { title: "Day 1" });
+    await pair.servers[1].stop("SIGKILL");
+    cpSync(at("data1/api"), at("data0/api"), { recursive: true });
+    const flags = ["--stream-key", "the-leaked-key"];
+    await insist(await start(pair, 1, ...flags), "PUT", "stream-key", { key: "the-new-secret-key" });
+    assert.equal(await keyOf(await start(pair, 0, ...flags)), "the-new-secret-key");
+  });
+
+  story("gives way to a new flag on an empty disk, and not to the old one", async (show, pair, at) => {
+    await insist(await start(pair, 0, "--stream-key", "the-leaked-key"), "PUT", "stream-key", { key: "the-new-secret-key" });
+    for (const [flag, expected] of [["the-leaked-key", "the-new-secret-key"], ["next-seasons-key", "next-seasons-key"]]) {
+      await pair.servers[0].stop("SIGKILL");
+      rmSync(at("data0"), { recursive: true });
+      assert.equal(await keyOf(await start(pair, 0, "--stream-key", flag)), expected);
+    }
+  });
+
   story("outlasts a partner's older changes, which etcd has lost", async (show, pair, at) => {
     const first = await start(pair, 0);
     for (const title of ["Match 1", "Match 2", "Match 3"]) await insist(first, "PATCH", "page", { title });

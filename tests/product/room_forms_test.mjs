@@ -41,6 +41,27 @@ test("what is typed during a slow Save is kept, and a refused title gives way to
     await until("the form shows the stored title", async () => (await room.inputValue("#title")) === "Second");
   }));
 
+test("a Save that got no answer keeps its text for the next try, and the link then drops the old title", () =>
+  inRoom(async (room, api, dialogs) => {
+    const link = async () => (await api.get("status")).addresses.find(({ label }) => label === "Link to share").text;
+    const before = await link();
+    await room.route("**/api/v1/page", (route) => route.abort(), { times: 1 });
+    await room.fill("#title", "The final");
+    await room.click("#save-page");
+    await until("the organizer is told", () => dialogs.length === 1);
+    for (let polls = 0; polls < 2; polls++) await room.waitForResponse("**/api/v1/status*");
+    assert.equal(await room.inputValue("#title"), "The final");
+    await room.click("#save-page");
+    await until("the link has no title", async () => `${await link()}?title=Stored` === before);
+  }));
+
+test("an End that is answered with 202 does not pass for done", () =>
+  inRoom(async (room, api, dialogs) => {
+    await room.route("**/end", (route) => route.fulfill({ status: 202, json: { id: 1, state: "ended", recording: 1 } }));
+    await room.click("#end");
+    await until("the organizer is told", () => /not complete/.test(dialogs[1]));
+  }));
+
 test("Copy never gives a replaced key, and needs no clipboard", () =>
   inRoom(async (room, api, dialogs) => {
     const old = await api.get("stream-key");

@@ -64,6 +64,14 @@ TEST_F(ServersFiles, FiveThousandWithAPointIsNotTakenForFive) {
   EXPECT_THAT(program->errors(), HasSubstr("whole number"));
 }
 
+TEST_F(ServersFiles, AWholeNumberMayEndInPointZero) {
+  EXPECT_EQ(run("MIXCAST_DATA", other, {"archive", "prune", "--keep-mb", "500.0"}), 0);
+  EXPECT_EQ(list_chunks(other)->size(), 2);
+  std::ofstream{config, std::ios::app} << "keep_mb = 1_500.0 # MB\nzebra = 1\n";
+  EXPECT_GT(run("MIXCAST_CONFIG", config, {"check", "broadcast"}), 0);
+  EXPECT_THAT(program->errors(), HasSubstr("no setting 'zebra'"));
+}
+
 TEST_F(ServersFiles, TwoRolesThatDifferNeedTheFlag) {
   std::ofstream{config, std::ios::app} << "[origin]\ndata = " << usual << "\n";
   EXPECT_EQ(run("MIXCAST_CONFIG", config, prune), 1);

@@ -68,22 +68,6 @@ void SettingsStore::change(Edit edit, Done done) {
   post([this, edit = std::move(edit), done = std::move(done)] { done(commit(edit)); });
 }
 
-void SettingsStore::enter_newest() {
-  const std::scoped_lock lock{mutex_};
-  Snapshot next = *snapshot_;
-  next.own_event = next.settings.event;
-  snapshot_ = std::make_shared<const Snapshot>(std::move(next));
-}
-
-void SettingsStore::join_newest() {
-  post([this] {
-    const bool was_joining = std::exchange(is_joining_, true);
-    if (commit_facts()) return;
-    settings_.event = now()->own_event;
-    is_joining_ = was_joining;
-  });
-}
-
 void SettingsStore::note_partners(const standby::ApiProgress& theirs) {
   post([this, theirs] {
     if (theirs.event <= now()->settings.event && theirs.key_version <= settings_.key_version) return;
@@ -91,20 +75,6 @@ void SettingsStore::note_partners(const standby::ApiProgress& theirs) {
     settings_.event = std::max<EventNumber>(settings_.event, theirs.event);
     partners_key_version_ = std::max(partners_key_version_, theirs.key_version);
     commit_facts();
-  });
-}
-
-void SettingsStore::note_order(EventNumber event) {
-  post([this, event] { settings_.ordered = std::max(settings_.ordered, event); });
-}
-
-void SettingsStore::note_end(std::function<std::uint32_t()> find_ordinal) {
-  post([this, find_ordinal = std::move(find_ordinal)] {
-    const EventNumber event = now()->own_event;
-    is_joining_ = false;
-    settings_.event = std::max(settings_.event, event);
-    settings_.note_end(event, find_ordinal());
-    if (!commit_facts()) file_.save(settings_, revocations_.lines()).or_else(warn);
   });
 }
 
@@ -131,20 +101,33 @@ Settings SettingsStore::with_own_changes(Settings settings) const {
   return settings;
 }
 
-// Whoever restarts a server with another flag means that, and not what the API was told before. The disk may
-// be old, so the flag must be new to the partners too. It gets the lowest stamp that replaces the value at
-// hand, and so gives way to any change that this server has yet to hear of.
+// The disk may be old or empty, so what the partners know of a flag comes first. A server at a new address
+// may be any of those that they have known.
+bool SettingsStore::is_new_flag(const Settings& settings, const std::string& name,
+                                const std::string& digest) const {
+  if (const auto own = settings.last_flags.find(config_.server + " " + name);
+      shared_ && own != settings.last_flags.end())
+    return own->second != digest;
+  const auto is_same = [&](const auto& flag) {
+    return flag.first.ends_with(" " + name) && flag.second == digest;
+  };
+  return file_.changed_flags().contains(name) &&
+         !(shared_ && std::ranges::any_of(settings.last_flags, is_same));
+}
+
+// Whoever restarts a server with another flag means that, and not what the API was told before. It gets the
+// lowest stamp that replaces the value at hand, and so gives way to any change that this server has yet to
+// hear of.
 void SettingsStore::apply_flags(Settings& settings) const {
   for (const auto& [name, value] : given_flags(config_)) {
     const std::string flag = config_.server + " " + name;
     const std::string digest = sha256_hex(bytes_of(value));
-    const bool is_known = shared_ && settings.last_flags[flag] == digest;
-    if (is_known) continue;
-    if (shared_) settings.set_last_flag(flag, digest, started_);
+    const bool is_new = is_new_flag(settings, name, digest);
+    if (shared_ && settings.last_flags[flag] != digest) settings.set_last_flag(flag, digest, started_);
     // A stamp on the disk is from before the start, whatever the clock said then.
     const bool is_overtaken =
         settings.was_set_since(name, started_) && !file_.saved().was_set_since(name, started_);
-    if (!file_.changed_flags().contains(name) || !settings.values.contains(name) || is_overtaken) continue;
+    if (!is_new || !settings.values.contains(name) || is_overtaken) continue;
     settings.set_value(name, value, EventTime{});
     if (name == kPoster) settings.poster = config_.page.poster;
   }
@@ -216,7 +199,6 @@ void SettingsStore::publish(const Settings& settings) {
                 .current_at = current_at_};
   {
     const std::scoped_lock lock{mutex_};
-    next.own_event = is_joining_ ? settings.event : snapshot_->own_event;
     snapshot_ = std::make_shared<const Snapshot>(next);
   }
   if (on_change_) on_change_(next);

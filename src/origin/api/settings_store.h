@@ -24,7 +24,6 @@ struct Snapshot {
   // The key that this server took was still the newest then. Whoever it admitted later may have come after a
   // change.
   Instant key_checked_at = kLongAgo;
-  EventNumber own_event = 0;  // The one that this server runs, or last ran. A partner may have begun another.
   // A server with partners has read etcd since its start, and since a partner showed it to be behind.
   // Otherwise it guesses.
   bool knows_event = false;
@@ -58,16 +57,8 @@ class SettingsStore {
   // `done` is called on the store's thread. An edit that refuses changes nothing.
   void change(Edit edit, Done done);
 
-  // This server runs the newest event from now on.
-  void enter_newest();
-  // Its origin goes on, though its event is over. So it is in the newest event, or has begun another.
-  void join_newest();
   // By their heartbeats. It tells a server without etcd what it lacks.
   void note_partners(const standby::ApiProgress& theirs);
-  // Partners should enter that event. They hear so once etcd does.
-  void note_order(EventNumber event);
-  // Its event has ended. `find_ordinal` is called first, on the store's thread.
-  void note_end(std::function<std::uint32_t()> find_ordinal);
   // Waits for all that has been asked. Later requests are not carried out.
   void finish() { thread_ = {}; }
 
@@ -77,6 +68,8 @@ class SettingsStore {
   void post(std::function<void()> job);
   void run(const std::stop_token& stop);
   [[nodiscard]] Settings with_own_changes(Settings settings) const;
+  [[nodiscard]] bool is_new_flag(const Settings& settings, const std::string& name,
+                                 const std::string& digest) const;
   void apply_flags(Settings& settings) const;
   [[nodiscard]] const std::string& key_in(const Settings& settings) const;
   bool commit_facts();

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <regex>
+
 #include "platform/net/route.h"
 #include "platform/os/pipe.h"
 
@@ -61,7 +63,23 @@ bool stdout_is_a_log() {
                             journal == fmt::format("{}:{}", output.st_dev, output.st_ino));
 }
 
+std::string shell_word(const std::string& text) {
+  if (std::regex_match(text, std::regex{"[-A-Za-z0-9_./]+"})) return text;
+  return "'" + std::regex_replace(text, std::regex{"'"}, R"('\'')") + "'";
+}
+
 }  // namespace
+
+std::string without_title(const std::string& page_link) {
+  return std::regex_replace(page_link, std::regex{R"((#[^?]*)(?:\?title=[^&]*$|(\?)title=[^&]*&))"}, "$1$2");
+}
+
+std::string export_hint(const Path& data, std::int64_t event, std::uint32_t recording) {
+  if (recording == 0) return fmt::format("event {} had no video, so it has no recording", event);
+  std::error_code ignored;
+  return fmt::format("to export event {0}: mixcast archive export --data {1} --event {2} --out event-{0}.mp4",
+                     event, shell_word(std::filesystem::current_path(ignored) / data), recording);
+}
 
 std::vector<Handout> handouts_for(const Identity& identity, const std::string& stream_key,
                                   const std::string& page_link, const BroadcastOptions& options) {

@@ -61,7 +61,8 @@ Station::Station(const BroadcastOptions& options, const Identity& identity,
                 .webhooks{options.origin.data / kFolder, identity.key, identity.link.trackers.front()},
                 .store = std::move(store),
                 .events = std::move(events)},
-      stream_key_(controls_.store->now()->stream_key) {
+      stream_key_(controls_.store->now()->stream_key),
+      is_renamed_(is_renamed(*controls_.store->now())) {
   std::ignore = serving(host_now(), wall_clock(), false);
 }
 
@@ -102,6 +103,9 @@ void Station::tell_of_close(EventNumber event, EventId recording) {
        .data = {{"event", event},
                 {"recording", recording.ordinal != 0 ? nlohmann::json(recording.ordinal) : nlohmann::json()}},
        .id = sha256_hex(bytes_of(id)).substr(0, 32)});
+  const std::string hint = export_hint(options_.origin.data, event, recording.ordinal);
+  inform(hint);
+  room_->notice(hint);
   const std::scoped_lock lock{webhooks_mutex_};
   controls_.webhooks.wait_for_disk();
 }
@@ -168,6 +172,7 @@ void Station::follow(const api::Snapshot& now) {
   std::unique_lock lock{webhooks_mutex_};
   controls_.webhooks.follow(now.settings.webhooks, now.current_at);
   lock.unlock();
+  if (std::exchange(is_renamed_, is_renamed(now)) != is_renamed(now)) show_addresses();
   if (std::exchange(stream_key_, now.stream_key) == now.stream_key) return;
   controls_.ingest.set_key(stream_key_, now.key_checked_at).or_else(warn);
   if (now.lacks_key) warn(kLacksKey);
@@ -178,9 +183,11 @@ void Station::follow(const api::Snapshot& now) {
 void Station::show_addresses(const std::optional<std::string>& page_link) {
   const std::scoped_lock lock{addresses_mutex_};
   page_link_ = page_link.value_or(page_link_);
+  if (page_link_.empty()) return;  // note_start() is about to bring it.
   const auto now = controls_.store->now();
   std::vector<Handout> handouts =
-      handouts_for(identity_, now->lacks_key ? "unknown" : now->stream_key, page_link_, options_);
+      handouts_for(identity_, now->lacks_key ? "unknown" : now->stream_key,
+                   is_renamed(*now) ? without_title(page_link_) : page_link_, options_);
   room_->update(handouts);
   handouts.push_back({"Control room", room_->url(), identity_.control_token});
   handouts.push_back({"API address", room_->api_url(), identity_.control_token});

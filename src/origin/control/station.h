@@ -45,6 +45,9 @@ class Station {
   void take_seat();
   void tell_of_close(EventNumber event, EventId recording);
   void follow(const api::Snapshot& now);
+  [[nodiscard]] bool is_renamed(const api::Snapshot& now) const {
+    return !options_.page.title.empty() && now.page.title != options_.page.title;
+  }
   void show_addresses(const std::optional<std::string>& page_link = {});
 
   const BroadcastOptions& options_;
@@ -60,6 +63,7 @@ class Station {
   EventNumber announced_ = 0;
   bool has_started_ = false;
   std::string stream_key_;     // That mixcast-ingest has. Only for the store's thread.
+  bool is_renamed_;            // Likewise.
   std::mutex webhooks_mutex_;  // The two stores' threads take turns with them.
   std::mutex addresses_mutex_;
   std::string page_link_;

@@ -1,0 +1,48 @@
+// The commands and the script that an organizer is given do what they say.
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import { join } from "node:path";
+import { test } from "node:test";
+import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
+
+import { Api } from "./api.mjs";
+import { Show } from "./harness.mjs";
+import { succeeds } from "./pair.mjs";
+
+const run = promisify(execFile);
+
+test("the printed export command gives its own event after later ones", () =>
+  Show.of(async (show) => {
+    [show.atEventEnd, show.data] = [[], "the club's data"];
+    const origin = await show.broadcast("--input", `rtmp://${show.origin}:1935`, "--stream-key", "the-stream-key", "--no-port-mapping");
+    const api = new Api(show.control);
+    await api.ok("POST", "events/1/end");
+    await origin.says(/event 1 had no video/);
+    for (const id of [2, 3]) {
+      await Promise.all([api.ok("PUT", `events/${id}`), show.makeClip(`${id}.mp4`, 1, 15, `-vf hue=h=${id * 70}`)]);
+      await succeeds(show.ffmpeg(`-re -i ${id}.mp4 -c copy -f flv rtmp://${show.origin}:1935/live/the-stream-key`));
+      await api.ok("POST", `events/${id}/end`);
+    }
+    const words = await run("sh", ["-c", `printf '%s\\n' ${origin.err.match(/to export event 2: mixcast (.*)/)[1]}`]);
+    await succeeds(show.mixcast(...words.stdout.trim().split("\n")));
+    assert.deepEqual((await show.decode("event-2.mp4")).video, (await show.decode("2.mp4")).video);
+  }));
+
+test("matchday.sh repeats an End until it is answered with 200", () =>
+  Show.of(async (show) => {
+    await show.makeClip("clip.mp4", 1);
+    let ends = 0;
+    const server = createServer((request, response) => {
+      if (request.url.endsWith("/end") && ++ends < 3) response.statusCode = 202;
+      const status = { event: { id: 1, state: "open" }, addresses: [{ label: "OBS server", text: show.folder }] };
+      response.end(`${JSON.stringify({ ...status, state: ends ? "ended" : "open", recording: ends })}\n`);
+    }).listen(0, "127.0.0.1").unref();
+    await once(server, "listening");
+    const script = fileURLToPath(new URL("../../docs/matchday.sh", import.meta.url));
+    const day = run(script, [`http://127.0.0.1:${server.address().port}`], { env: { ...process.env, TOKEN: "token" } });
+    day.child.stdin.end(`${join(show.folder, "clip.mp4")} The final\n`);
+    assert.equal((await day).stdout, "3 The final\n");
+  }));
