@@ -17,7 +17,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   HlsSite hls{key.channel, {}};
   NetSite net{key.channel};
   hls.set_entry({.open = open, .issuer = Key{1}});
-  net.set_open(open);
+  net.set_run(open ? Beacon{} : Beacon{.tickets = ticket::PublicKeys{}});
   for (SegmentId id = 1; id <= 8; ++id) {
     Segment segment{id, EventTime{1h} + id * 600ms, id % 2 == 1, 188, Bytes(188, 0x47)};
     if (segment.keyframe) segment.chunk = ChunkMark{.previous_ms = 1200};

@@ -44,7 +44,7 @@ class NetSiteTest : public testing::Test {
 };
 
 TEST_F(NetSiteTest, ServesSignedSegmentsOfWhichNoByteCanBeChanged) {
-  site_.set_open(true);
+  site_.set_run({});
   add_until(43);
   EXPECT_THAT(segments_in(body_of("start")), ElementsAre(40, 41, 42, 43));
   EXPECT_THAT(segments_in(body_of("36-39")), ElementsAre(36, 37, 38, 39));
@@ -59,7 +59,7 @@ TEST_F(NetSiteTest, ServesSignedSegmentsOfWhichNoByteCanBeChanged) {
 }
 
 TEST_F(NetSiteTest, ACacheMayKeepARefusalOnlyIfItWillNotSoonBeWrong) {
-  site_.set_open(true);
+  site_.set_run({});
   add_until(41);
   EXPECT_GT(get("40-43").hold, 0ms);
   EXPECT_EQ(get("70").cache, "no-store");
@@ -72,7 +72,7 @@ TEST_F(NetSiteTest, ACacheMayKeepARefusalOnlyIfItWillNotSoonBeWrong) {
 
 // A cache may take another spelling for the name itself.
 TEST_F(NetSiteTest, AStrangerCanNeitherLeaveARefusalInACacheNorHaveManyNamesHeld) {
-  site_.set_open(true);
+  site_.set_run({});
   add_until(141);
   for (const char* name : {"%3142", "/142", "x/../142", "start1"})
     EXPECT_EQ(get(name).cache, "no-store") << name;
@@ -85,6 +85,7 @@ TEST_F(NetSiteTest, AStrangerCanNeitherLeaveARefusalInACacheNorHaveManyNamesHeld
 
 TEST_F(NetSiteTest, WithTicketsOnlyARecentPasssFolderIsServed) {
   const auto secrets = ticket::Secrets::of_event(real_crypto(), key_, {});
+  site_.set_run({.tickets = secrets.public_keys()});
   add_until(3, secrets);
   EXPECT_EQ(get("3").status, 403);
   folder_ = to_hex(secrets.net_folder(real_crypto(), EventTime{1h}));
@@ -94,6 +95,19 @@ TEST_F(NetSiteTest, WithTicketsOnlyARecentPasssFolderIsServed) {
   EXPECT_EQ(get("2399").status, 200);
   add_until(2400, secrets);
   EXPECT_EQ(get("2400").status, 403);
+}
+
+TEST_F(NetSiteTest, TheOpenFolderHasNothingOfARunWithTickets) {
+  const auto secrets = ticket::Secrets::of_event(real_crypto(), key_, {});
+  site_.set_run({});
+  add_until(9);
+  site_.set_run({.first_segment = 10, .tickets = secrets.public_keys()});
+  add_until(17, secrets);
+  EXPECT_EQ(get("17").status, 403);
+  site_.set_run({.first_segment = 20});
+  add_until(21);  // Two of the paid run come late.
+  site_.set_run({.first_segment = 22});
+  for (SegmentId id = 10; id <= 21; ++id) EXPECT_EQ(get(std::to_string(id)).status, id < 20 ? 404 : 200) << id;
 }
 
 }  // namespace

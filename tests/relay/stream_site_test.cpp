@@ -223,6 +223,18 @@ TEST_F(HttpStream, ATicketHasOneStream) {
   EXPECT_TRUE(first->ended);
 }
 
+TEST_F(HttpStream, AViewerThatFindsItFullLeavesNoSeatBehind) {
+  const std::string ticket = require_tickets(1h);
+  site_.door().set_trackers({Address::loopback(1)});
+  add({10});
+  site_.set_bandwidth({});
+  EXPECT_THAT(open(ticket)->response.body, HasSubstr("full"));
+  Bytes sent(kMaxDatagram);
+  sent.resize(site_.door().poll_transmit(now_, sent).value().size);
+  EXPECT_EQ(std::get<tracking::SeatClaims>(tracking::decode(kKey.channel, sent).value()).claims.back().step,
+            tracking::SeatClaim::Step::kLeave);
+}
+
 TEST_F(HttpStream, CountsThoseWhoStayAndWhomNoTrackerCounts) {
   const auto stays = open();
   const auto tracked = open("tracked=1");

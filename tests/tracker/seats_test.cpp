@@ -115,5 +115,24 @@ TEST_F(OneSeat, IsGivenAndKeptWhileTheTrackersAreDown) {
   EXPECT_GE(guest.served, 58s);
 }
 
+TEST_F(OneSeat, FollowsItsHolderThroughAnyNumberOfMoves) {
+  for (int move = 0; move < 30; ++move) {
+    Guest& guest = enter(1);
+    run_for(12s);
+    ASSERT_EQ(guest.served, 12s) << move;
+    guest.door_lives = false;
+  }
+}
+
+TEST_F(OneSeat, LetsItsHolderRewindAtSeveralServersBesideTheStream) {
+  for (int server = 0; server < 3; ++server) enter(1, true).door.set_beside_others();
+  const Guest& other = enter(2, true);
+  run_for(30s);
+  EXPECT_EQ(other.served, 0s);
+  enter(1, true);
+  run_for(5min);
+  for (const Guest& guest : guests_) EXPECT_EQ(guest.served, &guest == &other ? 0min : 5min);
+}
+
 }  // namespace
 }  // namespace mixcast::tracking

@@ -23,7 +23,15 @@ void append(std::string& text, ByteView bytes) { text.append(bytes.begin(), byte
 
 }  // namespace
 
+void NetSite::set_run(const Beacon& beacon) {
+  if (rule_ && rule_->tickets == beacon.tickets) return;
+  rule_ = beacon;
+  shelves_ = {};
+  secret_folders_.clear();
+}
+
 void NetSite::add(Instant now, const Body& body, const std::optional<ticket::Secrets>& secrets) {
+  if (!rule_ || body.index().first < rule_->first_segment) return;
   auto& segments = shelves_[body.rung()].segments;
   if (std::next(segments.insert_or_assign(body.header().id, body).first) != segments.end()) return;
   shelves_[body.rung()].last_new = now;
@@ -65,7 +73,7 @@ http::Response NetSite::Shelf::respond(Instant now, const safety::Object& object
 }
 
 bool NetSite::knows_folder(std::string_view folder) const {
-  return open_ ? folder == to_hex(channel_) : std::ranges::count(secret_folders_, folder) > 0;
+  return rule_ && !rule_->tickets ? folder == to_hex(channel_) : std::ranges::count(secret_folders_, folder) > 0;
 }
 
 // It is large, so slow readers must not each make us hold a copy.

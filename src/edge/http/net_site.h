@@ -5,7 +5,7 @@
 #include "platform/http/message.h"
 #include "protocol/cdn/names.h"
 #include "protocol/mesh/segments/layout.h"
-#include "protocol/ticket/keys.h"
+#include "protocol/tracking/beacon.h"
 
 namespace mixcast {
 
@@ -19,7 +19,8 @@ class NetSite {
 
   explicit NetSite(const ChannelId& channel) : channel_(channel) {}
 
-  void set_open(bool open) { open_ = open; }
+  // Before that run's segments. When the rule changes, what earlier runs have published is served no more.
+  void set_run(const Beacon& beacon);
   void add(Instant now, const Body& body, const std::optional<ticket::Secrets>& secrets);
   [[nodiscard]] http::Response respond(Instant now, std::string_view path);
 
@@ -40,7 +41,7 @@ class NetSite {
   [[nodiscard]] bool knows_folder(std::string_view folder) const;
 
   ChannelId channel_;
-  bool open_ = false;
+  std::optional<Beacon> rule_;  // Of the first run that had the present rule.
   std::vector<std::string> secret_folders_;
   std::array<Shelf, kMaxRungs + 1> shelves_;  // By rung.
 };

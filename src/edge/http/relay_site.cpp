@@ -37,6 +37,7 @@ struct RelaySite::Site {
 
   void set_event(const std::optional<EventState>& event) {
     page.set_event(event);
+    if (event) net.set_run(event->beacon.beacon);
     set_edition(event ? edition_of(event->beacon.beacon) : 0);
   }
 
@@ -95,7 +96,7 @@ void RelaySite::attach(ViewerOptions& relay) {
     add(*segment.body());
   };
   relay.on_stats = [this, also = relay.on_stats](const ViewerStats& stats) {
-    update(stats);
+    update();
     if (also) also(stats);
   };
 }
@@ -176,10 +177,9 @@ void RelaySite::add(const Body& body) {
   server_->http().ask_again();
 }
 
-void RelaySite::update(const ViewerStats& stats) {
+void RelaySite::update() {
   server_->http().post(
-      [site = site_, entry = stats.entry, event = relay_->trackers().event_state(host_now())] {
-        site->net.set_open(entry.open);
+      [site = site_, event = relay_->trackers().event_state(host_now())] {
         site->set_event(event);
       });
 }

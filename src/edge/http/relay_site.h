@@ -47,7 +47,7 @@ class RelaySite {
   struct Site;
   RelaySite(std::shared_ptr<Site> site, std::shared_ptr<SharedServer> server, double share);
   void add(const Body& body);
-  void update(const ViewerStats& stats);
+  void update();
   void serve_replay();
 
   std::shared_ptr<Site> site_;

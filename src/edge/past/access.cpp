@@ -1,5 +1,7 @@
 #include "edge/past/access.h"
 
+#include <charconv>
+
 #include "base/crypto/hex.h"
 #include "edge/past/format.h"
 #include "host/event_link.h"
@@ -10,6 +12,7 @@ namespace {
 
 // A page that plays the past shows its ticket every 5 s.
 constexpr Duration kSeatHeld = 15s;
+constexpr std::size_t kSecretBytes = 12;
 
 http::Response refusal(ticket::Flaw flaw) {
   return {.status = 403, .body = fmt::format("{}\n", reason_for(flaw))};
@@ -24,20 +27,27 @@ void Access::set_event(const EventState& event) {
   if (secrets_) door_.set_secrets(*secrets_);
 }
 
-std::string Access::folder(EventTime wall_clock) const {
+std::string Access::folder(EventTime wall_clock, EventTime ticket_ends) const {
   if (is_open_) return {};
-  const Seed secret = real_crypto().derive(
-      secrets_->envelopes(), fmt::format("past folder {}", wall_clock.time_since_epoch() / kFolderPeriod));
-  return to_hex(ByteView{secret}.first(sizeof(Tag))) + "/";
+  EventTime end{(wall_clock.time_since_epoch() / kFolderPeriod + 2) * kFolderPeriod};
+  // Tickets that end within the same minute share a folder, as long as a page has time to use it.
+  if (const EventTime minute = std::chrono::floor<std::chrono::minutes>(ticket_ends); ticket_ends < end)
+    end = minute > wall_clock + 1min ? minute : ticket_ends;
+  return folder_until(static_cast<std::uint32_t>(end.time_since_epoch() / 1s));
 }
 
-// The next folder is served too, since another server's clock may be ahead.
+std::string Access::folder_until(std::uint32_t unix_seconds) const {
+  const Seed secret = real_crypto().derive(secrets_->envelopes(), fmt::format("past until {}", unix_seconds));
+  return fmt::format("{:08x}{}/", unix_seconds, to_hex(ByteView{secret}.first(kSecretBytes)));
+}
+
 std::optional<std::string_view> Access::file_in(EventTime wall_clock, std::string_view path) const {
-  for (const int ago : {0, 1, -1}) {
-    const std::string name = folder(wall_clock - ago * kFolderPeriod);
-    if (path.starts_with(name)) return path.substr(name.size());
-  }
-  return std::nullopt;
+  if (is_open_) return path;
+  std::uint32_t end = 0;
+  std::from_chars(path.data(), path.data() + std::min(path.size(), 2 * sizeof end), end, 16);
+  const std::string name = folder_until(end);
+  if (wall_clock >= EventTime{end * 1s} || !path.starts_with(name)) return std::nullopt;
+  return path.substr(name.size());
 }
 
 tracking::Door::Standing Access::take_seat(Instant now, const ticket::Ticket& ticket, const Address& site) {

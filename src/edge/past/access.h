@@ -10,13 +10,14 @@
 namespace mixcast::past {
 
 // Decides who may read the past. In an event with tickets the files are in a secret folder, which is the same
-// for all viewers and servers, so that a CDN can cache them. A ticket buys the folder's name.
+// for all viewers and servers, so that a CDN can cache them. A ticket buys the folder's name. That name says
+// until when it is served, which is never beyond the ticket's end.
 class Access {
  public:
-  // A folder is handed out for so long, and is served for as long again.
+  // A folder is handed out for so long, and is served for as long again, unless the ticket ends sooner.
   static constexpr Duration kFolderPeriod = 10min;
 
-  explicit Access(const ChannelId& channel) : channel_(channel) {}
+  explicit Access(const ChannelId& channel) : channel_(channel) { door_.set_beside_others(); }
 
   void set_event(const EventState& event);
   [[nodiscard]] bool is_known() const { return is_open_ || secrets_; }
@@ -24,7 +25,7 @@ class Access {
   [[nodiscard]] tracking::Door& door() { return door_; }
 
   // "SECRET/", or empty in an open event.
-  [[nodiscard]] std::string folder(EventTime wall_clock) const;
+  [[nodiscard]] std::string folder(EventTime wall_clock, EventTime ticket_ends = EventTime::max()) const;
   // The rest of a path that begins with a folder that is served.
   [[nodiscard]] std::optional<std::string_view> file_in(EventTime wall_clock, std::string_view path) const;
   // Checks the request's ticket, and redirects it to the head in the current folder.
@@ -36,6 +37,7 @@ class Access {
     Instant until;
   };
 
+  [[nodiscard]] std::string folder_until(std::uint32_t unix_seconds) const;
   // The trackers tell only of other servers' holders.
   [[nodiscard]] tracking::Door::Standing take_seat(Instant now, const ticket::Ticket& ticket,
                                                    const Address& site);

@@ -102,7 +102,8 @@ std::optional<Transmit> Door::poll_transmit(Instant now, ByteSpan buffer) {
 void Door::claim(Instant now, std::uint64_t seat, Entry& entry) {
   entry.unanswered = std::min(entry.unanswered, now);
   entry.due = now + (now - entry.unanswered < kPatience ? kRetry : kSlowRetry);
-  queue_.push_back({seat, entry.holder, entry.standing == Standing::kGranted ? Step::kStay : Step::kEnter});
+  const bool stays = entry.standing == Standing::kGranted && !is_beside_others_;
+  queue_.push_back({seat, entry.holder, stays ? Step::kStay : Step::kEnter});
 }
 
 void Door::review(Instant now) {

@@ -27,6 +27,8 @@ class Door {
 
   void set_trackers(std::vector<Address> trackers) { trackers_ = std::move(trackers); }
   void set_secrets(const ticket::Secrets& secrets) { secrets_ = secrets; }
+  // For rewind, which a page uses beside live video, and at several servers. It keeps out only other holders.
+  void set_beside_others() { is_beside_others_ = true; }
 
   // The holder has shown a good ticket, and uses the seat here until then.
   Standing hold(Instant now, std::uint64_t seat, std::uint64_t holder, Instant until);
@@ -59,6 +61,7 @@ class Door {
   const Crypto* crypto_;
   ChannelId channel_;
   bool by_http_;
+  bool is_beside_others_ = false;
   Seed seed_;
   std::uint64_t id_;
   std::vector<Address> trackers_;

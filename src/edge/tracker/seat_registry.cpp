@@ -6,11 +6,12 @@ using Step = SeatClaim::Step;
 
 bool SeatRegistry::hear(Instant now, const Door& door, const SeatClaim& claim) {
   Seat& seat = seats_[claim.seat];
+  const auto is_this_door = [&](const Place& place) { return place.door.id == door.id; };
+  const bool returns = claim.step == Step::kStay && std::ranges::none_of(seat.places, is_this_door);
   // A door gives a seat to one holder at a time.
-  std::erase_if(seat.places,
-                [&](const Place& place) { return place.door.id == door.id || now >= place.until; });
+  std::erase_if(seat.places, [&](const Place& place) { return is_this_door(place) || now >= place.until; });
   if (claim.step == Step::kLeave) return true;
-  if (!seat.admits(now, door, claim)) return false;
+  if (!seat.admits(now, door, claim, returns)) return false;
   if (std::exchange(seat.holder, claim.holder) != claim.holder) seat.places.clear();
   const bool stays = claim.step == Step::kStay;
   std::erase_if(seat.places, [&](const Place& place) { return stays && place.door.by_http == door.by_http; });
@@ -19,7 +20,7 @@ bool SeatRegistry::hear(Instant now, const Door& door, const SeatClaim& claim) {
   return true;
 }
 
-bool SeatRegistry::Seat::admits(Instant now, const Door& door, const SeatClaim& claim) {
+bool SeatRegistry::Seat::admits(Instant now, const Door& door, const SeatClaim& claim, bool returns) {
   const bool stays = claim.step == Step::kStay;
   if (claim.holder != holder) {
     // After a tracker's restart, a newcomer may be heard before the viewer that has watched all along.
@@ -28,7 +29,7 @@ bool SeatRegistry::Seat::admits(Instant now, const Door& door, const SeatClaim& 
                return each.stays && each.door.by_http == door.by_http;
              })) {
     TokenBucket trial = handovers;
-    return take_handover(now, stays ? handovers : trial);
+    return take_handover(now, returns ? handovers : trial);
   }
   // A pass outlasts its holder's goodbye. Each door limits the handovers among its own viewers.
   return door.by_http || claim.holder == pass_holder || door.id == pass_door || take_handover(now, handovers);

@@ -20,7 +20,8 @@ inline bool take_handover(Instant now, TokenBucket& handovers) {
 //
 // A seat belongs to the first holder, until it has left every door. That holder may enter several doors, as a
 // page does that tries its edges. But it may stay at only one of the mesh and one of HTTP: to stay at a
-// second counts as a handover.
+// second takes the place of the first. That is free, since viewers are moved. If the first door then claims the
+// seat again, two people use it, and that counts as a handover.
 class SeatRegistry {
  public:
   struct Door {
@@ -47,7 +48,8 @@ class SeatRegistry {
     std::uint64_t pass_holder = 0;
     std::uint64_t pass_door = 0;
 
-    [[nodiscard]] bool admits(Instant now, const Door& door, const SeatClaim& claim);
+    // `returns` says that the door goes on serving after another has taken its place.
+    [[nodiscard]] bool admits(Instant now, const Door& door, const SeatClaim& claim, bool returns);
   };
 
   std::map<std::uint64_t, Seat> seats_;

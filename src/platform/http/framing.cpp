@@ -10,6 +10,23 @@ namespace mixcast::http {
 
 namespace beast = boost::beast;
 
+namespace {
+
+// Some proxies add the port.
+std::optional<Address> last_address_in(std::string_view list) {
+  const std::string last{list.substr(list.find_last_of(", \t") + 1)};
+  for (const std::string& text : {last, last + ":0", "[" + last + "]:0"}) {
+    if (const auto address = Address::parse(text)) return *address;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Address client_of(const RequestHead& head, const Address& caller) {
+  return head.forwarded_for && caller.is_loopback() ? Address{head.forwarded_for->ip, caller.port} : caller;
+}
+
 std::optional<RequestHead> parse_head(std::string_view text) {
   beast::http::request_parser<beast::http::empty_body> parser;
   parser.body_limit(UINT64_MAX);
@@ -31,7 +48,10 @@ std::optional<RequestHead> parse_head(std::string_view text) {
                    .keep_alive = request.keep_alive(),
                    .has_body = !parser.is_done(),
                    .expects_continue = beast::iequals(request["Expect"], "100-continue")};
-  for (const auto& field : request) head.fields.emplace(field.name_string(), field.value());
+  for (const auto& field : request) {
+    const auto added = head.fields.emplace(field.name_string(), field.value());
+    if (beast::iequals(added->first, "X-Forwarded-For")) head.forwarded_for = last_address_in(added->second);
+  }
   return head;
 }
 

@@ -14,6 +14,7 @@ using Header = std::pair<const char*, const char*>;
 struct RequestHead {
   Request request;  // Without `from`.
   std::multimap<std::string, std::string> fields;
+  std::optional<Address> forwarded_for;  // The last in X-Forwarded-For, which the nearest proxy has written.
   bool keep_alive = false;
   bool has_body = false;
   bool expects_continue = false;
@@ -21,6 +22,9 @@ struct RequestHead {
 
 // `text` ends with the empty line. Nothing if it is malformed.
 [[nodiscard]] std::optional<RequestHead> parse_head(std::string_view text);
+
+// Who asks: the caller, or whom it names if it is a proxy on this machine. Any other could name anyone.
+[[nodiscard]] Address client_of(const RequestHead& head, const Address& caller);
 
 // Reads a request's body, by its length or in chunks. It reads to the end also beyond the limit, since a
 // client that is still sending would miss the refusal.

@@ -80,7 +80,7 @@ asio::awaitable<std::optional<RequestHead>> read_request(Connection& connection,
     if (!is_whole) co_return std::nullopt;
   }
   connection.set_deadline(kNever);
-  head->request.from = connection.caller();
+  head->request.from = client_of(*head, connection.caller());
   co_return head;
 }
 
