@@ -100,6 +100,25 @@ TEST_F(Tickets, WithoutAGoodOneAViewerIsToldWhyAndOfferedToNobody) {
   EXPECT_EQ(world.tracker(0).tracker->audience().viewers, 0);
 }
 
+TEST_F(Tickets, NoViewerIsNamedToAHostThatHasShownNone) {
+  for (int i = 0; i < 8; ++i) receive(join(ticket_of(std::to_string(i))));
+  const Host& stranger = world.add_host();
+  tracking::Request request;
+  request.padded = request.wants_candidates = true;
+  const tracking::Reply first = exchange(stranger, request);
+  EXPECT_THAT(first.batch.value().strangers, testing::IsEmpty());
+  for (const Contact& named : first.batch->candidates) EXPECT_EQ(named.address, origin.contact.address);
+  request.cookie = first.cookie;
+  EXPECT_FALSE(exchange(stranger, request).batch);
+}
+
+TEST_F(Tickets, AHolderStillLearnsFromTheNextJoinersThatItIsOpen) {
+  Host& first = join(ticket_of("ada"));
+  receive(first);
+  for (const char* seat : {"bob", "cy"}) join(ticket_of(seat));
+  EXPECT_EQ(first.viewer->reach(), tracking::Reach::kOpen);
+}
+
 TEST_F(Tickets, OneServesTheNextViewerOnlyWhenTheFirstHasGone) {
   Host& first = join(ticket_of("ada"));
   receive(first);

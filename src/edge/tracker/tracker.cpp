@@ -343,7 +343,7 @@ void Tracker::serve_member(Instant now, const Address& from, const Request& requ
   }
   if (!roster_.find(from)) {
     if (!admit(now, from, request)) return refuse(Refusal::kBusy, reply);
-    if (!from.browser) newest_members_ = {from, newest_members_[0]};
+    if (!from.browser) newest_members_ = {from, newest_members_[0], newest_members_[1]};
     ++stats_.joins;
     room_ = std::max(room_ - 1, 0);
   }
@@ -368,7 +368,7 @@ void Tracker::serve_member(Instant now, const Address& from, const Request& requ
     const std::uint64_t sent_before = stats_.bytes_sent;
     const std::size_t count =
         from.browser ? load_.browser_batch_size(now, repeat) : load_.batch_size(now, repeat);
-    reply.batch = introduced_batch(now, member.contact, request, count);
+    reply.batch = introduced_batch(now, member.contact, request, count, !repeat);
     if (repeat) load_.note_repeat(now, stats_.bytes_sent - sent_before + reply_bytes(count), roster_.size());
   }
   describe_event(now, from, request, reply);

@@ -159,7 +159,8 @@ class Tracker final : public Node {
   [[nodiscard]] tracking::Batch first_batch(Instant now, const Address& from,
                                             const tracking::Request& request);
   [[nodiscard]] tracking::Batch introduced_batch(Instant now, const Contact& caller, const Request& request,
-                                                 std::size_t count);
+                                                 std::size_t count, bool is_first);
+  [[nodiscard]] std::vector<Address> strangers_for(Instant now, const Address& from, const Request& request);
   [[nodiscard]] std::vector<tracking::Member*> draw_reachable(Instant now, const Address& from,
                                                               const Request& request, std::size_t count);
   [[nodiscard]] Duration statement_period(Instant now) const;
@@ -201,7 +202,7 @@ class Tracker final : public Node {
   std::vector<Address> elsewhere_;
   tracking::Ledger::Voter shard_voter_;
   bool draining_ = false;
-  std::array<std::optional<Address>, 2> newest_members_;
+  std::array<std::optional<Address>, 3> newest_members_;
   TrackerStats stats_;
   Instant first_announced_ = kNever;
   Instant viewer_reached_ = kLongAgo;

@@ -29,29 +29,39 @@ Batch Tracker::first_batch(Instant now, const Address& from, const Request& requ
   Batch batch;
   if (config_.shard_relay) batch.candidates.push_back({kAtTracker, *config_.shard_relay});
   if (offers_origin(rung_for(request))) batch.candidates.push_back(origin_.contact());
+  if (origin_.ticket_keys()) return batch;  // Viewers are named only to those who have shown a ticket.
   const std::size_t room = kMaxCandidates - batch.candidates.size();
   const std::size_t share = std::lround((from.browser ? 1 : 2) * room * roster_.open_share());
   const std::size_t count =
       is_secluded(from, request) ? room : std::clamp(share, from.browser ? 1 : kLeastOpenHosts, room);
   for (const Member* member : roster_.draw(now, {.address = from}, count, rung_for(request)))
     batch.candidates.push_back(member->contact);
-  // It takes two knocks to show that a host is open, so each member gets them from the next two joiners.
-  for (const auto& address : newest_members_) {
+  batch.strangers = strangers_for(now, from, request);
+  return batch;
+}
+
+// It takes two knocks to show that a host is open, so each member gets them from the next two joiners.
+std::vector<Address> Tracker::strangers_for(Instant now, const Address& from, const Request& request) {
+  std::vector<Address> strangers;
+  // With tickets, the joiner is the newest member itself by now.
+  for (const auto& address : std::span{newest_members_}.subspan(origin_.ticket_keys() ? 1 : 0, 2)) {
     if (const Member* member = address && address != from ? roster_.find(*address) : nullptr)
-      batch.strangers.push_back(member->contact.address);
+      strangers.push_back(member->contact.address);
   }
   const Asker untested{.address = from, .lowest = Reach::kGuarded, .highest = Reach::kGuarded};
   for (const Member* member : roster_.draw(now, untested, kMaxStrangers, rung_for(request))) {
     const Address& address = member->contact.address;
-    if (batch.strangers.size() < kMaxStrangers && std::ranges::count(batch.strangers, address) == 0)
-      batch.strangers.push_back(address);
+    if (strangers.size() < kMaxStrangers && std::ranges::count(strangers, address) == 0)
+      strangers.push_back(address);
   }
-  return batch;
+  return strangers;
 }
 
 Batch Tracker::introduced_batch(Instant now, const Contact& caller, const Request& request,
-                                std::size_t count) {
+                                std::size_t count, bool is_first) {
   Batch batch;
+  if (is_first && origin_.ticket_keys() && !caller.address.browser)
+    batch.strangers = strangers_for(now, caller.address, request);
   if (config_.shard_relay) batch.candidates.push_back({kAtTracker, *config_.shard_relay});
   if (offers_origin(rung_for(request))) {
     batch.candidates.push_back(origin_.contact());
@@ -64,7 +74,8 @@ Batch Tracker::introduced_batch(Instant now, const Contact& caller, const Reques
       // A browser cannot punch. Its call is its introduction.
       if (!config_.shard_relay) load_.note_calls(now, member->address.browser, roster_.size());
     } else if (member->reach != Reach::kOpen) {
-      if (introductions_left-- <= 0) continue;
+      // A knock proves nothing to a host that has been told to expect it.
+      if (std::ranges::count(batch.strangers, member->contact.address) > 0 || introductions_left-- <= 0) continue;
       introduce(now, member->address, member->token, caller);
     }
     batch.candidates.push_back(member->contact);

@@ -368,7 +368,7 @@ void TrackerClient::note_new_run(const Beacon& beacon) {
 void TrackerClient::take_batch(Instant now, const Address& tracker, Reply& reply) {
   if (!wallet_.pass() && wallet_.flaw()) return;  // Nobody would listen to us.
   // Only a host that nobody has sent to yet can knock as a stranger.
-  if (!reply.proven && now < patience_ends_ && knocks_.empty()) knocks_ = std::move(reply.batch->strangers);
+  if (now < patience_ends_ && knocks_.empty()) knocks_ = std::move(reply.batch->strangers);
   if (!reply.batch->candidates.empty() && (reply.proven || !joined_)) {
     push_news(Candidates{std::move(reply.batch->candidates), tracker, reply.rung});
     joined_ = true;
