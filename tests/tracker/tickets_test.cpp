@@ -116,7 +116,7 @@ TEST_F(Tickets, AHolderStillLearnsFromTheNextJoinersThatItIsOpen) {
   Host& first = join(ticket_of("ada"));
   receive(first);
   for (const char* seat : {"bob", "cy"}) join(ticket_of(seat));
-  EXPECT_EQ(first.viewer->reach(), tracking::Reach::kOpen);
+  EXPECT_EQ(first.viewer->reach(), Reach::kOpen);
 }
 
 TEST_F(Tickets, OneServesTheNextViewerOnlyWhenTheFirstHasGone) {

@@ -76,7 +76,7 @@ http::Response Access::admit(Instant now, EventTime wall_clock, const http::Requ
   // A folder cannot be taken back, so the trackers answer first.
   if (standing != Standing::kGranted)
     return {.status = 503, .body = "the ticket is being checked\n", .hold = 2s, .recheck = 100ms};
-  return {.status = 302, .location = fmt::format("{}{}", folder(wall_clock), kHeadName)};
+  return {.status = 302, .location = fmt::format("{}{}", folder(wall_clock, ticket->expires), kHeadName)};
 }
 
 }  // namespace mixcast::past
