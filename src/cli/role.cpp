@@ -40,11 +40,17 @@ class HealthLog {
   std::set<std::string> told_;
 };
 
+Result<> check_expiry(const Role& role) {
+  if (role.web == nullptr || !role.web->certificate || !role.web->certificate->has_expired()) return {};
+  return fail("--web-cert: the certificate has expired");
+}
+
 Result<> run(const Role& role, std::optional<Monitor> monitor) {
   const bool talks = logging_json() || !role.when_well.empty();
   if (logging_json()) inform("starting");
   HealthLog health{role};
   const auto report = [&](Vitals vitals) {
+    if (const auto valid = check_expiry(role); !valid && !vitals.ailment) vitals.ailment = valid.error();
     health.note(vitals.ailment);
     if (take_hangup()) warn("SIGHUP changes nothing: settings are read at the start");
     if (monitor) monitor->update(std::move(vitals));
@@ -63,7 +69,10 @@ Result<> start(const std::string& name, const Role& role, const RoleFlags& flags
     log_in_background();
   }
   if (auto checked = role.check ? role.check() : Result<>{}; !checked) return checked;
+  const Result<> whole = check_expiry(role).and_then([&] { return role.check_parts ? role.check_parts() : Result<>{}; });
+  if (!whole && !flags.check_only) warn(whole.error());
   if (flags.check_only) {
+    if (!whole) return whole;
     inform(fmt::format("the settings for {} are good", name));
     return {};
   }

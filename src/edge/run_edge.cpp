@@ -13,6 +13,8 @@ namespace {
 
 using tracking::EdgeStanding;
 
+constexpr Duration kClockLeeway = 1min;
+
 // The feeder's thread. It hands segments to the shards' threads and the web server's.
 class EdgeHost {
  public:
@@ -137,6 +139,7 @@ class EdgeHost {
   }
 
   [[nodiscard]] std::string url() const {
+    if (options_.web.certificate && options_.web.certificate->has_expired()) return {};
     if (!site_ || !options_.web_url.empty()) return options_.web_url;
     const Address site{coordinator_->report().first_shard.ip, options_.web.listen->port};
     if (site.ip == Address{}.ip) return {};
@@ -156,7 +159,10 @@ class EdgeHost {
     status.is_drained = is_drained();
     if (site_) status.http = site_->stats();
     if (site_) status.past_bytes = site_->load().bulk_bytes;
-    if (status.standing == EdgeStanding::kRevoked || status.standing == EdgeStanding::kExpired)
+    // A tracker's clock may be fast, and be set right.
+    const bool has_expired =
+        status.standing == EdgeStanding::kExpired && wall_clock() + kClockLeeway >= config_.credential.certificate.expires;
+    if (status.standing == EdgeStanding::kRevoked || has_expired)
       standing_ = fail("{}", explain(status.standing));
     if (options_.on_status) options_.on_status(status);
   }

@@ -38,6 +38,8 @@ bool Registration::handle_datagram(const Datagram& datagram) {
   if (answer == nullptr || answer->token != session->token) return false;
   session->cookie = answer->cookie;
   if (!seen_as_ || seen_as_->is_private() || seen_as_->is_loopback()) seen_as_ = answer->seen_as;
+  // The trackers' clocks may differ.
+  if (answer->standing == EdgeStanding::kExpired && edition_since(datagram.arrived - 2s)) return true;
   if (answer->standing != EdgeStanding::kUnproven) standing_ = answer->standing;
   if (answer->standing != EdgeStanding::kListed) return true;
   neighbors_ = answer->neighbors;

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <ctime>
 #include <functional>
+#include <limits>
 #include <memory>
 #include <optional>
 
@@ -10,10 +12,15 @@
 
 namespace mixcast::http {
 
-// PEM files.
+// PEM files. A server reads them again when they change, and keeps the last pair that it could use.
 struct Certificate {
   std::string chain;
   std::string key;
+  // Of the pair in use, as Unix time. All copies share it.
+  std::shared_ptr<std::atomic<std::time_t>> expires =
+      std::make_shared<std::atomic<std::time_t>>(std::numeric_limits<std::time_t>::max());
+
+  [[nodiscard]] bool has_expired() const { return std::time(nullptr) > *expires; }
 };
 
 // Fails if the files cannot be used.

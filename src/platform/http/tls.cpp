@@ -1,7 +1,14 @@
 #include "platform/http/tls.h"
 
+#include <sys/stat.h>
+
 #include <boost/asio/ssl.hpp>
 #include <boost/asio/write.hpp>
+#include <condition_variable>
+#include <thread>
+
+#include "platform/os/stop.h"
+#include "platform/os/system.h"
 
 namespace mixcast::http {
 namespace {
@@ -25,23 +32,95 @@ class TlsTransport final : public Transport {
   asio::ssl::stream<tcp::socket&> stream_;
 };
 
+// Each connection holds a reference of its own to OpenSSL's context, so this one may go first.
+Result<std::shared_ptr<asio::ssl::context>> load(const Certificate& certificate) {
+  const auto unusable = [&](std::string_view why) {
+    return fail("cannot use the certificate {} with the key {}: {}", certificate.chain, certificate.key, why);
+  };
+  auto context = std::make_shared<asio::ssl::context>(asio::ssl::context::tls_server);
+  SSL_CTX_set_min_proto_version(context->native_handle(), TLS1_2_VERSION);
+  boost::system::error_code error;
+  context->use_certificate_chain_file(certificate.chain, error);
+  if (!error) context->use_private_key_file(certificate.key, asio::ssl::context::pem, error);
+  const bool is_pair = !error && SSL_CTX_check_private_key(context->native_handle()) == 1;
+  ERR_clear_error();
+  if (!is_pair) return unusable(error ? error.message() : "the key is of another kind");
+  std::tm end{};
+  ASN1_TIME_to_tm(X509_get0_notAfter(SSL_CTX_get0_certificate(context->native_handle())), &end);
+  *certificate.expires = timegm(&end);
+  return context;
+}
+
+// Follows the files on a thread of its own, so that a slow disk holds up no viewer.
+class Renewing {
+ public:
+  explicit Renewing(Certificate certificate) : certificate_(std::move(certificate)) {}
+
+  Result<> start() {
+    return reload().map([&] {
+      // A pipe can be read only once.
+      if (is_pipe(certificate_.chain) || is_pipe(certificate_.key)) return;
+      watcher_ = std::jthread{std::bind_front(&Renewing::watch, this)};
+    });
+  }
+
+  std::unique_ptr<Transport> transport(tcp::socket& socket) {
+    const std::scoped_lock lock{mutex_};
+    return std::make_unique<TlsTransport>(socket, *context_);
+  }
+
+ private:
+  using Stamps = std::array<std::tuple<ino_t, std::time_t, long>, 2>;
+
+  [[nodiscard]] Stamps stamps() const {
+    const auto of = [](const std::string& path) {
+      struct stat file {};
+      ::stat(path.c_str(), &file);
+      return std::tuple{file.st_ino, file.st_ctim.tv_sec, file.st_ctim.tv_nsec};
+    };
+    return {of(certificate_.chain), of(certificate_.key)};
+  }
+
+  Result<> reload() {
+    const Stamps before = stamps();
+    return load(certificate_).map([&](const std::shared_ptr<asio::ssl::context>& context) {
+      const std::scoped_lock lock{mutex_};
+      context_ = context;
+      loaded_ = before;
+    });
+  }
+
+  void watch(const std::stop_token& stop) {
+    // The two files are not replaced at the same moment.
+    constexpr int kQuietFailures = 3;
+    leave_signals_to_others();
+    std::mutex unshared;
+    std::unique_lock lock{unshared};
+    std::condition_variable_any never;
+    for (int failures = 0; !never.wait_for(lock, stop, 1s, [&] { return stop.stop_requested(); });) {
+      const Result<> done = stamps() == loaded_ ? Result<>{} : reload();
+      failures = done ? 0 : failures + 1;
+      if (failures == kQuietFailures + 1) warn(done.error() + "; the earlier pair stays in use");
+    }
+  }
+
+  Certificate certificate_;
+  Stamps loaded_{};
+  std::mutex mutex_;
+  std::shared_ptr<asio::ssl::context> context_;
+  std::jthread watcher_;
+};
+
 }  // namespace
 
-Result<Connection::MakeTransport> transport_for(const std::optional<Certificate>& certificate) try {
+Result<Connection::MakeTransport> transport_for(const std::optional<Certificate>& certificate) {
   if (!certificate) return Connection::MakeTransport{plain_transport};
-  const auto context = std::make_shared<asio::ssl::context>(asio::ssl::context::tls_server);
-  SSL_CTX_set_min_proto_version(context->native_handle(), TLS1_2_VERSION);
-  context->use_certificate_chain_file(certificate->chain);
-  context->use_private_key_file(certificate->key, asio::ssl::context::pem);
-  return Connection::MakeTransport{
-      [context](tcp::socket& socket) { return std::make_unique<TlsTransport>(socket, *context); }};
-} catch (const boost::system::system_error& error) {
-  return fail("cannot use the certificate {} with the key {}: {}", certificate->chain, certificate->key,
-              error.code().message());
+  const auto tls = std::make_shared<Renewing>(*certificate);
+  return tls->start().map([&] { return Connection::MakeTransport{std::bind_front(&Renewing::transport, tls)}; });
 }
 
 Result<> check_certificate(const std::optional<Certificate>& certificate) {
-  return transport_for(certificate).map([](const auto&) {});
+  return certificate ? load(*certificate).map([](const auto&) {}) : Result<>{};
 }
 
 }  // namespace mixcast::http

@@ -1,0 +1,65 @@
+// The certificate of a server that runs for months.
+import assert from "node:assert/strict";
+import { copyFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+import { connect } from "node:tls";
+
+import { startEdge } from "./edges.mjs";
+import { Show, until } from "./harness.mjs";
+
+const FLAGS = ["--web-cert", "web.pem", "--web-key", "web.key"];
+
+async function issue(show, name, { kind = "ec -pkeyopt ec_paramgen_curve:P-256", end = "20990101000000Z" } = {}) {
+  writeFileSync(join(show.folder, "index"), "");
+  writeFileSync(join(show.folder, "ca.cnf"), "[ca]\ndefault_ca=c\n[c]\ndatabase=index\nnew_certs_dir=.\nrand_serial=yes\ndefault_md=sha256\npolicy=p\n[p]\ncommonName=supplied\n");
+  for (const command of [
+    `req -newkey ${kind} -nodes -subj /CN=${name} -keyout ${name}.key -out ${name}.csr`,
+    `ca -batch -config ca.cnf -selfsign -keyfile ${name}.key -in ${name}.csr -out ${name}.pem -startdate 20000101000000Z -enddate ${end}`,
+  ])
+    assert.equal(await show.run("openssl", command.split(" ")).exited, 0);
+}
+
+const install = (show, file) => copyFileSync(join(show.folder, file), join(show.folder, file.replace(/^\w+/, "web")));
+
+const nameAt = (url) =>
+  new Promise((resolve, reject) => {
+    const socket = connect({ host: new URL(url).hostname, port: 8080, rejectUnauthorized: false }, () => {
+      resolve(socket.getPeerCertificate().subject.CN);
+      socket.destroy();
+    }).on("error", reject);
+  });
+
+async function assertCheckFails(show, reason) {
+  const check = show.mixcast("check", "broadcast", "--data", show.data, "--public", show.origin, "--no-port-mapping", ...FLAGS);
+  assert.equal(await check.exited, 1);
+  assert.match(check.err, reason);
+}
+
+test("an expired certificate is not healthy, and a renewed one is used once both of its files are there", () =>
+  Show.of(async (show) => {
+    await issue(show, "old", { end: "20010101000000Z" });
+    await issue(show, "renewed");
+    for (const file of ["old.pem", "old.key"]) install(show, file);
+    await assertCheckFails(show, /certificate has expired/);
+    await show.broadcast("--input", "test", "--no-port-mapping");
+    const edge = await startEdge(show, "edge", ...FLAGS);
+    const health = () => fetch(`${edge.url.replace("8080", "9100")}healthz`);
+    await until("the edge's health names it", async () => /certificate has expired/.test(await (await health()).text()));
+    assert.equal((await health()).status, 503);
+
+    install(show, "renewed.pem");
+    await edge.says(/the earlier pair stays in use/);
+    assert.equal(await nameAt(edge.url), "old");
+    install(show, "renewed.key");
+    await until("the renewed one is shown", async () => (await nameAt(edge.url)) === "renewed");
+    await until("the edge is healthy", async () => (await health()).ok);
+  }));
+
+test("a key of another kind than the certificate fails the check", () =>
+  Show.of(async (show) => {
+    await issue(show, "rsa", { kind: "rsa:2048" });
+    await issue(show, "ec");
+    for (const file of ["rsa.pem", "ec.key"]) install(show, file);
+    await assertCheckFails(show, /cannot use the certificate .* another kind/);
+  }));
