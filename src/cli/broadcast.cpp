@@ -248,10 +248,9 @@ void add_broadcast_command(CLI::App& app) {
   command.footer(
       "Stopping it does not end the event: viewers wait, and go on when it is started again.\n"
       "End the event in the control room. The end of a file or of stdin ends it too, and the command.");
-  make_role(command,
-            {.check = [flags] { return check(*flags); },
-             .run = [flags](const Report& report) { return run_broadcast(flags->options, report); },
- .web = &flags->options.page.web});
+  make_role(command, {.check = [flags] { return check(*flags); },
+                      .run = [flags](const Report& report) { return run_broadcast(flags->options, report); },
+                      .web = &flags->options.page.web});
 }
 
 }  // namespace mixcast

@@ -69,7 +69,8 @@ Result<> start(const std::string& name, const Role& role, const RoleFlags& flags
     log_in_background();
   }
   if (auto checked = role.check ? role.check() : Result<>{}; !checked) return checked;
-  const Result<> whole = check_expiry(role).and_then([&] { return role.check_parts ? role.check_parts() : Result<>{}; });
+  const Result<> whole =
+      check_expiry(role).and_then([&] { return role.check_parts ? role.check_parts() : Result<>{}; });
   if (!whole && !flags.check_only) warn(whole.error());
   if (flags.check_only) {
     if (!whole) return whole;

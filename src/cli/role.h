@@ -13,9 +13,11 @@ struct Role {
   // If it is set, the terminal is told of each change of health, and this is how good health is put.
   std::string when_well;
   bool needs_terminal = false;  // It stops when that closes. A server goes on.
-  // An expired certificate there fails `mixcast check` and the health, but not the start: the mesh needs none.
+  // An expired certificate there fails `mixcast check` and the health, but not the start: the mesh needs
+  // none.
   const http::PublicPort* web = nullptr;
-  std::function<Result<>()> check_parts;  // Optional: it fails `mixcast check`. The rest of the role can start.
+  std::function<Result<>()>
+      check_parts;  // Optional: it fails `mixcast check`. The rest of the role can start.
 };
 
 // Gives the command what every role has: --config, --metrics, --log-json, --trace, a check, and a clean stop.

@@ -160,8 +160,8 @@ class EdgeHost {
     if (site_) status.http = site_->stats();
     if (site_) status.past_bytes = site_->load().bulk_bytes;
     // A tracker's clock may be fast, and be set right.
-    const bool has_expired =
-        status.standing == EdgeStanding::kExpired && wall_clock() + kClockLeeway >= config_.credential.certificate.expires;
+    const bool has_expired = status.standing == EdgeStanding::kExpired &&
+                             wall_clock() + kClockLeeway >= config_.credential.certificate.expires;
     if (status.standing == EdgeStanding::kRevoked || has_expired)
       standing_ = fail("{}", explain(status.standing));
     if (options_.on_status) options_.on_status(status);

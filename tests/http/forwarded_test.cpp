@@ -6,7 +6,8 @@ namespace mixcast::http {
 namespace {
 
 std::string client_named(const std::string& fields, std::string_view caller = "127.0.0.1:9") {
-  return client_of(parse_head("GET / HTTP/1.1\r\n" + fields + "\r\n\r\n").value(), Address::parse(caller).value())
+  return client_of(parse_head("GET / HTTP/1.1\r\n" + fields + "\r\n\r\n").value(),
+                   Address::parse(caller).value())
       .to_string();
 }
 

@@ -107,7 +107,8 @@ TEST_F(NetSiteTest, TheOpenFolderHasNothingOfARunWithTickets) {
   site_.set_run({.first_segment = 20});
   add_until(21);  // Two of the paid run come late.
   site_.set_run({.first_segment = 22});
-  for (SegmentId id = 10; id <= 21; ++id) EXPECT_EQ(get(std::to_string(id)).status, id < 20 ? 404 : 200) << id;
+  for (SegmentId id = 10; id <= 21; ++id)
+    EXPECT_EQ(get(std::to_string(id)).status, id < 20 ? 404 : 200) << id;
 }
 
 }  // namespace

@@ -13,11 +13,12 @@ TEST(Registration, ACredentialHasExpiredOnlyIfNoTrackerAcceptsIt) {
   World world;
   world.restart_tracker(1, 2h);
   Host& edge = world.add_host();
-  Registration registration{real_crypto(),
-                            world.key().channel,
-                            *tracking::EdgeCredential::issue(real_crypto(), world.key(), "edge", kEpoch + 1h, {}),
-                            {world.tracker(0).contact.address, world.tracker(1).contact.address},
-                            {}};
+  Registration registration{
+      real_crypto(),
+      world.key().channel,
+      *tracking::EdgeCredential::issue(real_crypto(), world.key(), "edge", kEpoch + 1h, {}),
+      {world.tracker(0).contact.address, world.tracker(1).contact.address},
+      {}};
   const auto standings_in = [&](Duration span) {
     std::set<EdgeStanding> seen;
     for (Bytes bytes(kMaxDatagram); span > 0s; span -= 250ms) {

@@ -73,7 +73,8 @@ http::Response NetSite::Shelf::respond(Instant now, const safety::Object& object
 }
 
 bool NetSite::knows_folder(std::string_view folder) const {
-  return rule_ && !rule_->tickets ? folder == to_hex(channel_) : std::ranges::count(secret_folders_, folder) > 0;
+  return rule_ && !rule_->tickets ? folder == to_hex(channel_)
+                                  : std::ranges::count(secret_folders_, folder) > 0;
 }
 
 // It is large, so slow readers must not each make us hold a copy.

@@ -179,9 +179,7 @@ void RelaySite::add(const Body& body) {
 
 void RelaySite::update() {
   server_->http().post(
-      [site = site_, event = relay_->trackers().event_state(host_now())] {
-        site->set_event(event);
-      });
+      [site = site_, event = relay_->trackers().event_state(host_now())] { site->set_event(event); });
 }
 
 void RelaySite::see_players_out() {

@@ -20,8 +20,8 @@ inline bool take_handover(Instant now, TokenBucket& handovers) {
 //
 // A seat belongs to the first holder, until it has left every door. That holder may enter several doors, as a
 // page does that tries its edges. But it may stay at only one of the mesh and one of HTTP: to stay at a
-// second takes the place of the first. That is free, since viewers are moved. If the first door then claims the
-// seat again, two people use it, and that counts as a handover.
+// second takes the place of the first. That is free, since viewers are moved. If the first door then claims
+// the seat again, two people use it, and that counts as a handover.
 class SeatRegistry {
  public:
   struct Door {

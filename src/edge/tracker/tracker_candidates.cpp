@@ -57,8 +57,8 @@ std::vector<Address> Tracker::strangers_for(Instant now, const Address& from, co
   return strangers;
 }
 
-Batch Tracker::introduced_batch(Instant now, const Contact& caller, const Request& request,
-                                std::size_t count, bool is_first) {
+Batch Tracker::introduced_batch(Instant now, const Contact& caller, const Request& request, std::size_t count,
+                                bool is_first) {
   Batch batch;
   if (is_first && origin_.ticket_keys() && !caller.address.browser)
     batch.strangers = strangers_for(now, caller.address, request);
@@ -75,7 +75,8 @@ Batch Tracker::introduced_batch(Instant now, const Contact& caller, const Reques
       if (!config_.shard_relay) load_.note_calls(now, member->address.browser, roster_.size());
     } else if (member->reach != Reach::kOpen) {
       // A knock proves nothing to a host that has been told to expect it.
-      if (std::ranges::count(batch.strangers, member->contact.address) > 0 || introductions_left-- <= 0) continue;
+      if (std::ranges::count(batch.strangers, member->contact.address) > 0 || introductions_left-- <= 0)
+        continue;
       introduce(now, member->address, member->token, caller);
     }
     batch.candidates.push_back(member->contact);

@@ -13,7 +13,7 @@ Result<> EncoderConnection::use_tls(const TlsIdentity& identity) {
   const std::shared_ptr<SSL_CTX> context{SSL_CTX_new(TLS_server_method()), SSL_CTX_free};
   if (SSL_CTX_use_certificate_chain_file(context.get(), identity.chain.c_str()) != 1 ||
       SSL_CTX_use_PrivateKey_file(context.get(), identity.key.c_str(), SSL_FILETYPE_PEM) != 1 ||
- SSL_CTX_check_private_key(context.get()) != 1)
+      SSL_CTX_check_private_key(context.get()) != 1)
     return fail("cannot use the certificate {} with the key {}", identity.chain, identity.key);
   SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
   // RTMP's own framing shows whether a message was cut short.

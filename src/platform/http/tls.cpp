@@ -59,7 +59,10 @@ class Renewing {
   Result<> start() {
     return reload().map([&] {
       // A pipe can be read only once.
-      if (is_pipe(certificate_.chain) || is_pipe(certificate_.key)) return;
+      std::error_code ignored;
+      if (!is_regular_file(Path{certificate_.chain}, ignored) ||
+          !is_regular_file(Path{certificate_.key}, ignored))
+        return;
       watcher_ = std::jthread{std::bind_front(&Renewing::watch, this)};
     });
   }
@@ -116,7 +119,8 @@ class Renewing {
 Result<Connection::MakeTransport> transport_for(const std::optional<Certificate>& certificate) {
   if (!certificate) return Connection::MakeTransport{plain_transport};
   const auto tls = std::make_shared<Renewing>(*certificate);
-  return tls->start().map([&] { return Connection::MakeTransport{std::bind_front(&Renewing::transport, tls)}; });
+  return tls->start().map(
+      [&] { return Connection::MakeTransport{std::bind_front(&Renewing::transport, tls)}; });
 }
 
 Result<> check_certificate(const std::optional<Certificate>& certificate) {
