@@ -71,7 +71,6 @@ Result<> add_stage(EdgeFlags& flags, std::size_t index) {
   const EventLink& link = flags.links[index];
   const auto credential = read_credential(link.channel, flags.credentials[index]);
   if (!credential) return fail("--credential: {}", credential.error());
-  if (wall_clock() >= credential->certificate.expires) return fail("--credential: it has expired");
   const auto trackers = link.resolve_trackers();
   if (!trackers) return fail("{}", trackers.error());
   if (flags.options.listen == Address{}) flags.options.listen = {any_address_for(*trackers).ip, kDefaultPort};
@@ -95,11 +94,21 @@ Result<> add_stage(EdgeFlags& flags, std::size_t index) {
   return check_reachable(flags.options.listen, *trackers);
 }
 
+bool has_expired(const Stage& stage) { return wall_clock() >= stage.config.credential.certificate.expires; }
+
+Result<> check_expiry(const std::vector<Stage>& stages) {
+  const auto expired = std::ranges::find_if(stages, has_expired);
+  if (expired == stages.end()) return {};
+  return fail("{}--credential: it has expired",
+              stages.size() == 1 ? "" : fmt::format("link {}: ", expired - stages.begin() + 1));
+}
+
 Result<> check_stages(EdgeFlags& flags) {
   for (std::size_t index = 0; index < flags.links.size(); ++index) {
     if (auto added = add_stage(flags, index); !added)
       return flags.links.size() == 1 ? added : fail("link {}: {}", index + 1, added.error());
   }
+  if (std::ranges::all_of(flags.stages, has_expired)) return check_expiry(flags.stages);
   return share_out(flags.stages);
 }
 
@@ -228,7 +237,11 @@ void add_edge_command(CLI::App& app) {
         .and_then([&] { return check_stages(*flags); });
   };
   const auto run = [flags](const Report& report) { return run_stages(flags->stages, report); };
-  make_role(command, {.check = check, .run = run, .when_well = "serving viewers"});
+  make_role(command, {.check = check,
+                      .run = run,
+                      .when_well = "serving viewers",
+                      .web = &flags->options.web,
+                      .check_parts = [flags] { return check_expiry(flags->stages); }});
 }
 
 void add_edge_credential_command(CLI::App& app) {

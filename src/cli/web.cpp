@@ -13,7 +13,7 @@ void add_web(CLI::App& command, http::PublicPort& web, const std::string& purpos
   command.add_option_function<std::string>("--web", set_listen, purpose)->type_name("IP:PORT");
   const auto file = [&](const char* flag, std::string http::Certificate::*field, const char* help) {
     const auto set = [&web, field](const std::string& path) {
-      if (!web.certificate) web.certificate.emplace();
+      if (!web.certificate) web.certificate = {.warn = warn};
       (*web.certificate).*field = path;
     };
     return command.add_option_function<std::string>(flag, set, help)->type_name("FILE");

@@ -49,3 +49,16 @@ test("one stage's crowd and revocation leave the other's viewers alone", () =>
     assertWhole(stream.segments.slice(0, count), origin);
     assert.equal(await edge.stop(), 0);
   }));
+
+test("an edge starts although one stage's credential has expired, which fails its check", () =>
+  twoShows(async (main, side) => {
+    await Promise.all([startShow(main), startShow(side)]);
+    const host = main.newHost();
+    const credentials = ["--credential", await credentialFor(main, "paris"), "--credential", await credentialFor(side, "paris", "--valid-hours", 0)];
+    const words = ["edge", main.link, side.link, ...credentials, "--upload-kbps", 50000, "--shards", 2, "--listen", `${host}:7800`, "--web", `${host}:8080`];
+    assert.equal(await main.mixcast("check", ...words).exited, 1);
+    const edge = main.mixcast(...words);
+    await edge.says(/is no longer served: the credential has expired/);
+    await flowing(main, `http://${host}:8080/`);
+    assert.equal(await edge.stop(), 0);
+  }));

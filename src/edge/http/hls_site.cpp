@@ -1,6 +1,5 @@
 #include "edge/http/hls_site.h"
 
-#include "base/crypto/hex.h"
 #include "host/event_link.h"
 #include "protocol/ticket/jwt.h"
 
@@ -10,30 +9,11 @@ namespace {
 using ticket::Flaw;
 
 constexpr std::string_view kTicketOption = "ticket=";
-// A player asks for the playlist at least once a chunk.
-constexpr Duration kIdle = 15s;
-// One that was only paused can go on.
-constexpr Duration kForgotten = 1h;
-constexpr std::size_t kMaxSessions = 20'000;
 
 http::Response refusal(Flaw flaw) { return {.status = 403, .body = fmt::format("{}\n", reason_for(flaw))}; }
 http::Response unavailable(std::string_view why) { return {.status = 503, .body = fmt::format("{}\n", why)}; }
 
 }  // namespace
-
-bool HlsSite::Session::is_open_to(EventTime now, const Address& from) const {
-  return site == site_of({from.ip}) || opener == site_of({from.ip}) || now - used >= kIdle;
-}
-
-// A phone that changes networks goes on at once. Two players would have to take it from each other all the
-// time.
-bool HlsSite::Session::follow(EventTime now, const Address& from) {
-  if (site == site_of({from.ip})) return true;
-  if (now < next_move) return false;
-  site = site_of({from.ip});
-  next_move = now + kIdle;
-  return true;
-}
 
 void HlsSite::show(const ViewerEvent& event) {
   if (const auto* played = std::get_if<Played>(&event); played && played->rung == kWholeStream)
@@ -59,8 +39,9 @@ http::Response HlsSite::respond(Instant host_time, EventTime now, const http::Re
 }
 
 Duration HlsSite::still_wanted(Instant host_time) const {
-  return host_time < last_served_ + kIdle ? std::max(hls_.listed_length(), ladder_.listed_length())
-                                          : Duration{};
+  return host_time < last_served_ + HlsSessions::kIdle
+             ? std::max(hls_.listed_length(), ladder_.listed_length())
+             : Duration{};
 }
 
 http::Response HlsSite::route(Instant host_time, EventTime now, const http::Request& request) {
@@ -71,13 +52,18 @@ http::Response HlsSite::route(Instant host_time, EventTime now, const http::Requ
     return {.status = 429, .body = "too many tickets at once\n"};
   if (path == kHlsPlaylistName) return open_session(now, request);
   const std::size_t slash = path.find('/');
-  const auto session = sessions_.find(path.substr(0, slash));
-  if (session == sessions_.end() || slash == std::string_view::npos) return refusal(Flaw::kMissing);
-  if (now >= session->second.ticket.expires) return refusal(Flaw::kExpired);
-  if (!session->second.follow(now, request.from)) return refusal(Flaw::kInUse);
-  if (holds_ && !holds_(session->second.ticket, session->second.opener, host_time + kIdle))
+  if (slash == std::string_view::npos) return refusal(Flaw::kMissing);
+  const auto ticket =
+      sessions_.use(now, path.substr(0, slash), path.ends_with(".m3u8"), site_of({request.from.ip}));
+  if (!ticket) return refusal(ticket.error());
+  const Standing standing = holds_ ? holds_(*ticket, host_time + HlsSessions::kIdle) : Standing::kGranted;
+  if (standing == Standing::kRefused) {
+    sessions_.give_up(ticket->seat);
     return refusal(Flaw::kInUse);
-  session->second.used = now;
+  }
+  // A chunk cannot be taken back, so the trackers answer first.
+  if (standing != Standing::kGranted)
+    return {.status = 503, .body = "the ticket is being checked\n", .hold = 2s, .recheck = 50ms};
   return serve(path.substr(slash + 1));
 }
 
@@ -88,18 +74,10 @@ http::Response HlsSite::open_session(EventTime now, const http::Request& request
   const auto ticket = ticket::read_ticket(real_crypto(), *entry_.issuer, channel_, token, now);
   if (!ticket) return refusal(ticket.error());
 
-  const auto same_seat = [&](const auto& entry) { return entry.second.ticket.seat == ticket->seat; };
-  const auto old = std::ranges::find_if(sessions_, same_seat);
-  if (old != sessions_.end() && !old->second.is_open_to(now, request.from)) return refusal(Flaw::kInUse);
-  std::erase_if(sessions_,
-                [&](const auto& entry) { return same_seat(entry) || now - entry.second.used > kForgotten; });
-  if (sessions_.size() == kMaxSessions) return unavailable("this relay is full");
-
-  const std::string folder = to_hex(real_crypto().mac(seed_, bytes_of("folder")));
-  seed_ = real_crypto().derive(seed_, "next");
-  const Address site = site_of({request.from.ip});
-  sessions_[folder] = {.ticket = *ticket, .opener = site, .site = site, .used = now};
-  return {.status = 302, .location = fmt::format("{}/{}", folder, kHlsPlaylistName)};
+  if (!sessions_.make_room(now, ticket->seat)) return unavailable("this relay is full");
+  const auto folder = sessions_.open(now, *ticket, site_of({request.from.ip}));
+  if (!folder) return refusal(folder.error());
+  return {.status = 302, .location = fmt::format("{}/{}", *folder, kHlsPlaylistName)};
 }
 
 http::Response HlsSite::serve(std::string_view name) {

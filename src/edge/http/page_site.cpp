@@ -21,8 +21,8 @@ PageSite::PageSite(const ChannelId& channel, DoorSocket doors)
 
 void PageSite::restart_hls() {
   hls_ = HlsSite{channel_, fresh_seed()};
-  hls_.set_seat_check([this](const ticket::Ticket& ticket, const Address& opener, Instant until) {
-    return hls_door_.hold(host_now(), ticket, opener, until) != tracking::Door::Standing::kRefused;
+  hls_.set_seat_check([this](const ticket::Ticket& ticket, Instant until) {
+    return hls_door_.hold(host_now(), ticket, {}, until);
   });
 }
 

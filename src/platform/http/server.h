@@ -16,6 +16,7 @@ namespace mixcast::http {
 struct Certificate {
   std::string chain;
   std::string key;
+  std::function<void(const std::string&)> warn = [](const std::string&) {};  // Of files that it cannot use.
   // Of the pair in use, as Unix time. All copies share it.
   std::shared_ptr<std::atomic<std::time_t>> expires =
       std::make_shared<std::atomic<std::time_t>>(std::numeric_limits<std::time_t>::max());

@@ -5,10 +5,9 @@
 #include <boost/asio/ssl.hpp>
 #include <boost/asio/write.hpp>
 #include <condition_variable>
+#include <csignal>
+#include <filesystem>
 #include <thread>
-
-#include "platform/os/stop.h"
-#include "platform/os/system.h"
 
 namespace mixcast::http {
 namespace {
@@ -60,8 +59,8 @@ class Renewing {
     return reload().map([&] {
       // A pipe can be read only once.
       std::error_code ignored;
-      if (!is_regular_file(Path{certificate_.chain}, ignored) ||
-          !is_regular_file(Path{certificate_.key}, ignored))
+      if (!std::filesystem::is_regular_file(certificate_.chain, ignored) ||
+          !std::filesystem::is_regular_file(certificate_.key, ignored))
         return;
       watcher_ = std::jthread{std::bind_front(&Renewing::watch, this)};
     });
@@ -96,14 +95,16 @@ class Renewing {
   void watch(const std::stop_token& stop) {
     // The two files are not replaced at the same moment.
     constexpr int kQuietFailures = 3;
-    leave_signals_to_others();
+    sigset_t all;
+    sigfillset(&all);
+    pthread_sigmask(SIG_BLOCK, &all, nullptr);  // Signals are for the main loop.
     std::mutex unshared;
     std::unique_lock lock{unshared};
     std::condition_variable_any never;
     for (int failures = 0; !never.wait_for(lock, stop, 1s, [&] { return stop.stop_requested(); });) {
       const Result<> done = stamps() == loaded_ ? Result<>{} : reload();
       failures = done ? 0 : failures + 1;
-      if (failures == kQuietFailures + 1) warn(done.error() + "; the earlier pair stays in use");
+      if (failures == kQuietFailures + 1) certificate_.warn(done.error() + "; the earlier pair stays in use");
     }
   }
 
