@@ -32,6 +32,8 @@ class InputDater {
   void set_known_late(bool late) { known_late_ = late; }
   // Whether the input's protocol shows that nothing waits on the line. If it cannot tell, LineLoad does.
   void set_line_clear(std::optional<bool> clear) { line_clear_ = clear; }
+  // Whether the source is paused, or has only just been. Input may then wait in it, though none is found.
+  void set_source_waking(bool waking) { source_is_waking_ = waking; }
   // The birth of the next packet, which is never later than `read`.
   Instant date(Instant read, const TsPacket& packet);
 
@@ -76,6 +78,7 @@ class InputDater {
   };
 
   void handle_frame(std::optional<std::int64_t> dts, Duration silence);
+  void await_first_input(Instant now, bool found);
   void weigh_line();
   [[nodiscard]] bool line_is_clear() const { return line_clear_.value_or(last_look_ >= idle_from_); }
   void suspect_stall(Duration silence, Duration expected);
@@ -86,6 +89,8 @@ class InputDater {
   StreamClock stream_clock_;
   LagWatch lag_;
   bool known_late_ = false;
+  bool source_is_waking_ = false;
+  std::optional<Instant> paused_since_;  // The source, before its first input.
   std::optional<bool> line_clear_;
   LineLoad load_;               // Since the source last kept pace.
   Instant idle_from_ = kNever;  // When it will have shown room for long enough.

@@ -7,6 +7,9 @@ namespace mixcast {
 // One encoder's frame is taken to reach two servers no further apart than this.
 inline constexpr Duration kMostSkew = 8s;
 
+// A clock that is set to another time zone's time is wrong by less.
+inline constexpr Duration kMostClockError = 15h;
+
 // Two origins usually date one moment less differently than this.
 inline constexpr Duration kUsualSkew = 100ms;
 

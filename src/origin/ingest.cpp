@@ -21,6 +21,7 @@ constexpr int kReadsOfAPipe = 4;
 constexpr Duration kRefill = 200ms;  // For what waits behind the pipe, on a busy machine.
 constexpr Duration kPause = 200ms;
 constexpr Duration kWaking = 400ms;  // For the writer to find what has come in a pause.
+constexpr Duration kSlowWaking = 1s;
 constexpr Duration kLongestHalt = 10s;
 constexpr Duration kLongestWaitForKeyframe = 2s;
 
@@ -65,6 +66,8 @@ Result<> Ingest::advance(Instant now, bool readable) {
     dater_.set_known_late(lateness_is_announced(fd_));
     dater_.set_line_clear(clear_line_is_announced(fd_));
   }
+  // On a busy machine the writer takes longer to wake.
+  if (empty_) dater_.set_source_waking(now < awake_by_ + kSlowWaking);
   dater_.look(now, readable);
   if (!dater_.in_doubt() || (!doubted_.empty() && now - doubted_.front().read > kLongestDoubt))
     release_doubted(now);

@@ -350,6 +350,7 @@ Result<> run_origin(const OriginOptions& options, OriginConfig config) {
   claim_priority();
   Disk disk;
   const SegmentId witnessed = KeyMark{options.key_file, config.event.key.channel}.found().number;
+  const bool is_no_copy = is_original(options.data);
   auto archive = Archive::open(options.data, disk, options.retention, witnessed);
   if (!archive) return fail("{}", archive.error());
   auto socket = UdpSocket::bind(options.listen);
@@ -362,6 +363,7 @@ Result<> run_origin(const OriginOptions& options, OriginConfig config) {
   mark.serve(options.data);
   const HighWater water = high_water(*archive, mark);
   config.event.last_stored = water.time;
+  if (is_no_copy) config.event.last_moment = last_moment(options.data, *archive, mark);
   config.event.last_number = std::max(water.number, read_notes(options.data).value_or(Notes{}).highest());
   config.event.last_term = water.term;
   config.event.key_is_new = mark.key_is_new();

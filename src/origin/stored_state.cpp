@@ -1,6 +1,8 @@
 #include "origin/stored_state.h"
 
 #include "origin/archive/evidence.h"
+#include "origin/archive/kept/files.h"
+#include "origin/archive/ledger.h"
 
 namespace mixcast {
 
@@ -8,6 +10,17 @@ HighWater high_water(const Archive& archive, const KeyMark& mark) {
   HighWater water = archive.high_water();
   water.add(mark.found());
   return water;
+}
+
+std::optional<EventTime> last_moment(const Path& data, const Archive& archive, const KeyMark& mark) {
+  const auto notes = read_notes(data);
+  const auto ledger = read_ledger(data);
+  const HighWater water = high_water(archive, mark);
+  if (!notes || !ledger || !water.time || water.number > archive.high_water().number) return std::nullopt;
+  std::set<EventTime> times = births_of_kept(data);
+  times.merge(notes->times_of_ends());
+  times.insert({*water.time, (*ledger)[ledger->last_ordered()].ordered.value_or(EventTime{})});
+  return *times.rbegin();
 }
 
 LonePast lone_past(const Path& data, const Archive& archive, const KeyMark& mark) {

@@ -9,6 +9,9 @@
 namespace mixcast {
 
 [[nodiscard]] HighWater high_water(const Archive& archive, const KeyMark& mark);
+// The latest time of the event clock that the folder names. Nothing if the key's mark shows it to be old.
+[[nodiscard]] std::optional<EventTime> last_moment(const Path& data, const Archive& archive,
+                                                   const KeyMark& mark);
 [[nodiscard]] LonePast lone_past(const Path& data, const Archive& archive, const KeyMark& mark);
 [[nodiscard]] standby::MemberConfig member_config(const OriginOptions& options, const OriginConfig& config,
                                                   const Archive& archive, const KeyMark& mark);

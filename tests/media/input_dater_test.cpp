@@ -36,10 +36,12 @@ class Dating : public ::testing::Test {
   Duration most_late{}, most_early{};
   Instant now = kStart;
   Instant next_write = kStart;
+  Instant source_wakes = kStart;
 
  private:
   void read() {
     const bool found = !unread.empty() && now >= next_write;
+    dater.set_source_waking(now < source_wakes);
     if (found || now >= dater.next_look()) dater.look(now, found);
     if (!found) return;
     const Instant due = unread.front();
@@ -64,6 +66,14 @@ class Dating : public ::testing::Test {
   bool paused = false;
   int counter = 0;
 };
+
+TEST_F(Dating, WhatPiledUpBeforeTheFirstReadIsOldThoughTheSourceWakesAfterTheReader) {
+  pause_for(15s);
+  source_wakes = next_write = now + 100ms;
+  run_for(3s);
+  EXPECT_LE(most_late, 50ms);
+  EXPECT_LE(most_early, 50ms);
+}
 
 struct DatingEitherWay : Dating, ::testing::WithParamInterface<bool> {
   DatingEitherWay() { stamped = GetParam(); }

@@ -18,10 +18,11 @@ class Numbered : public Shows {
     std::filesystem::create_directories(data);
     ++term_;
     Segment segment = numbered(show.cuts(show.starts[0], show.starts[50]), term_).front();
-    segment.born += term_ * 10s;
+    segment.born += term_ * 10s + later;
     segment.id = number_at(segment.born, term_);
     segment.previous = std::exchange(last, segment.id);
     segment.joint = joint;
+    segment.run.term = term_;
     segment.run = {segment.id, term_, choose_event(data, segment, occasion).value()};
     Archive copies = Archive::open_copies(data, disk).value();
     copies.end_chunk();
@@ -29,6 +30,8 @@ class Numbered : public Shows {
     return segment.run.event;
   }
   [[nodiscard]] Catalog catalog() const { return read_catalog(data).value(); }
+
+  Duration later{};
 
  private:
   Term term_ = 0;
@@ -42,6 +45,22 @@ TEST_F(Numbered, RunsOfTwoEventsAreNeverOneRecordingThoughTheEndIsMissing) {
   EXPECT_EQ(run({3}), second);
   ASSERT_EQ(catalog().events().size(), 2);
   EXPECT_EQ(catalog().events().back().number, 3);
+}
+
+TEST_F(Numbered, ASuccessorWhoseClockIsAnHourFastStaysInTheRecording) {
+  const EventId first = run({1});
+  later = 1h;
+  EXPECT_EQ(run({1}), first);
+  EXPECT_EQ(catalog().events().size(), 1);
+  EXPECT_TRUE(catalog().notes().breaks.empty());
+}
+
+TEST_F(Numbered, ALongBreakPartsTheRecordingOfALoneServerAndThatOfAPairOnTheNextDay) {
+  run({1});
+  later = 20h;
+  EXPECT_EQ(run({1}).ordinal, 2);
+  later = 21h;
+  EXPECT_EQ(run({1}, Joint::kRestarts).ordinal, 3);
 }
 
 TEST_F(Numbered, AnEmptyDiskDoesNotReuseAClosedEventsOrdinal) { EXPECT_EQ(run({5, 4}).ordinal, 5); }

@@ -88,7 +88,8 @@ void World::restart_origin(Host& host, OriginOptions options) {
                                .last_number = options.last_number,
                                .own_tickets = options.tickets,
                                .net_cap = options.net_cap,
-                               .own_tracker = options.own_tracker};
+                               .own_tracker = options.own_tracker,
+                               .last_moment = options.last_moment};
   call(host, [&](Instant now) {
     host.origin = std::make_unique<Announcer>(now, real_crypto(), config, host.contact.id, next_seed());
   });

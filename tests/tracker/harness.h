@@ -63,6 +63,7 @@ struct OriginOptions {
   std::optional<Address> own_tracker;
   Term last_term = 0;
   SegmentId last_number = 0;
+  std::optional<EventTime> last_moment;
 };
 
 // Trackers, origins and viewers on a small simulated network, with real cryptography.

@@ -226,6 +226,28 @@ TEST_F(Restart, WaitsWhenAllClocksAreBehindTheDisk) {
   expect_waiting({-1h, last_birth - 10s}, "behind what this event has already published");
 }
 
+TEST_F(Restart, GoesOnFromItsOwnFolderOnceFastClocksHaveBeenSetRight) {
+  run_event();
+  world.restart_trackers(-1h);
+  const Duration jump =
+      jump_of({.wall_clock_error = -1h, .last_stored = last_birth, .last_moment = last_birth});
+  EXPECT_GT(jump, 0s);
+  EXPECT_LT(jump, 11s);
+  EXPECT_LT(waited, 4s);
+}
+
+TEST(Partners, GoByTheEarlierOfTheirClocksUnlessTheDiskRefutesIt) {
+  const auto start = [](Duration ours, Duration theirs) {
+    const std::vector<tracking::Testimony> told{{.wall_clock = kEpoch + ours, .is_own = true},
+                                                {.wall_clock = kEpoch + theirs}};
+    return tracking::choose_run_start(
+        {}, told, {.wall_clock = kEpoch + ours, .last_stored = kEpoch - 5s, .has_partners = true});
+  };
+  EXPECT_EQ(start(1h, 0h), kEpoch + 1ms);
+  EXPECT_EQ(start(0h, 1h), kEpoch + 1ms);
+  EXPECT_EQ(start(0h, -1h), kEpoch + 1ms);
+}
+
 TEST_F(Restart, WaitsWhileNoTrackerAnswersEvenWithADisk) {
   run_event();
   world.kill(world.tracker(0));

@@ -130,14 +130,20 @@ bool Archive::with_room(const std::function<bool()>& attempt) {
 // So that the events keep their numbers when one that nobody ended is pruned.
 void Archive::note_long_break(const Segment& next) const {
   std::optional<EventTime> before = high_water_.time;
+  EventId event = high_water_.event;
   if (next.previous == 0 || (before && next.born - *before <= kLongestBreak)) return;
   // The other writer has that one.
   if (next.previous != high_water_.number) {
     before.reset();
-    const auto take = [&](const Segment& segment) { return before = segment.born, Result<>{}; };
+    const auto take = [&](const Segment& segment) {
+      before = segment.born;
+      event = segment.run.event;
+      return Result<>{};
+    };
     std::ignore = read_archive(root_, take, {next.previous, next.previous});
   }
-  if (!before || next.born - *before <= kLongestBreak) return;
+  if (!before || next.born - *before <= kLongestBreak || (number_of(event) != 0 && event == next.run.event))
+    return;
   // A server that has missed most of an event may name a segment from its middle.
   const std::set<SegmentId> ends = read_notes(root_).value_or(Notes{}).ends;
   const auto end = ends.lower_bound(next.previous);

@@ -198,7 +198,8 @@ bool Catalog::continues_event(const StoredRun& run, const Silence& silence) {
   if (number != 0 && number != event.number && run.id.event.ordinal != event.id.ordinal) return false;
   if (!event.end) {
     // A long gap inside one id is a loss. Another id alone splits nothing, since a blind server draws one.
-    return (run.id.event.ordinal != 0 && run.id.event == event.id) ||
+    return (run.id.event.ordinal != 0 &&
+            (run.id.event == event.id || run.id.event == with_number(event.id, event.number))) ||
            run.began - event.last_born <= kLongestBreak || (silence && !silence(event.last_born, run.began));
   }
   if (run.first <= event.end->last) return run.began <= event.end->time.value_or(event.last_born);

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <sstream>
 
+#include "media/skew.h"
 #include "origin/archive/catalog.h"
 #include "origin/archive/kept/files.h"
 
@@ -58,10 +59,27 @@ std::optional<EventId> event_continued_by(const Catalog& catalog, const Segment&
   return std::nullopt;
 }
 
+// A new term may go by another server's clock, so the time since the last run proves no break.
+std::optional<EventId> event_taken_over_by(const Catalog& catalog, const Segment& first, EventNumber number) {
+  const StoredRun& run = *catalog.run_below(first.id);
+  if (number == 0 || first.run.term == 0 || run.had_no_partners() || run.follows_end()) return std::nullopt;
+  const EventId heard_of = first.run.event;
+  if (heard_of.ordinal > highest_ordinal(catalog)) {
+    const bool is_it = number_of(heard_of) == number && first.born - first.known.born <= kMostClockError;
+    return is_it ? std::optional{heard_of} : std::nullopt;
+  }
+  const auto is_of_term = [&](const StoredRun& each) { return each.id.term == first.run.term; };
+  if (run.event == 0 || std::ranges::any_of(catalog.runs(), is_of_term)) return std::nullopt;
+  const Catalog::Entry& last = catalog.events()[run.event - 1];
+  const bool is_it = last.number == number && !last.end && first.born - last.last_born <= kMostClockError;
+  return is_it ? std::optional{with_number(last.id, number)} : std::nullopt;
+}
+
 EventId choose_from(const Catalog& catalog, const Segment& first, const Occasion& occasion) {
   const std::uint64_t fresh = Reader{fresh_seed()}.u64() | 1;
   const EventId heard_of = first.run.event;
   std::optional<EventId> id = event_continued_by(catalog, first);
+  if (!id) id = event_taken_over_by(catalog, first, occasion.event);
   if (id) {
     if (id->random == 0) id->random = fresh;
     const bool is_ours =

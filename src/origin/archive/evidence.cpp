@@ -152,6 +152,12 @@ Result<> notice_restore(const Path& folder, Disk& disk) {
   return {};
 }
 
+bool is_original(const Path& folder) {
+  const Fd file{::open(Newest{folder}.path().c_str(), O_RDONLY | O_CLOEXEC)};
+  return file && (is_sealed(file) ||
+                  (is_there(folder / kDated) && !was_changed_since_written(file) && !has_lost_date(folder)));
+}
+
 Result<> mark_alone(const Path& folder) {
   if (auto noted = note_parting(folder); !noted) return noted;
   const Path path = folder / kAlone;

@@ -38,6 +38,9 @@ class VouchFile {
 // does a new time on the file `dated`.
 Result<> notice_restore(const Path& folder, Disk& disk);
 
+// Whether the last origin left the folder so, by the same signs. Call it before notice_restore().
+[[nodiscard]] bool is_original(const Path& folder);
+
 // Marks the archive as that of an origin without partners, whose end needs nobody's word. An event that it
 // had with partners, and did not see ended, stays in doubt until it meets them again.
 Result<> mark_alone(const Path& folder);

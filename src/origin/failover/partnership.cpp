@@ -141,6 +141,7 @@ void Partnership::take_copies(Instant now) {
 }
 
 void Partnership::examine(Instant now) {
+  origin_.note_moment(now, std::max(member_.known().born, member_.serving().head.ended_at));
   const Announcer& announcer = origin_.announcer();
   const std::optional<EventTime> clock = announcer.read_clock(now);
   health_.has_clock = clock && renew_at_ == kNever;

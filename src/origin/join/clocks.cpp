@@ -12,9 +12,6 @@ namespace {
 // A lone run's first number may be that of a time so long before it was given.
 constexpr Duration kMostBackdating = 2s;
 
-// A clock that is set to another time zone's time is wrong by less.
-constexpr Duration kMostError = 15h;
-
 class RunClocks {
  public:
   explicit RunClocks(Duration longest_break) : longest_break_(longest_break) {}
@@ -60,7 +57,7 @@ class RunClocks {
     if (is_soon && (is_at_once || ran_at_fork)) return true;
     if (is_soon || (ran_at_fork && picture.born < run.pictures.front().born + kMostSkew)) {
       doubt(twin, picture);
-    } else if (error < kMostError && picture.born < run.pictures.front().born + kMostSkew) {
+    } else if (error < kMostClockError && picture.born < run.pictures.front().born + kMostSkew) {
       doubts_.repeats.push_back({EventTime{picture.born}, 0, EventTime{twin.born}});
     }
     return false;
@@ -100,7 +97,7 @@ std::vector<Repeat> repeats_in_spares(std::span<const Log> logs) {
       const Duration error = std::chrono::abs(twins->second.front() - picture.born);
       // A picture that recurs proves no error.
       if (error <= kMostSkew || twins->second.size() > 1) on_time.insert(take);
-      if (error < kMostError)
+      if (error < kMostClockError)
         found.try_emplace(take,
                           Repeat{EventTime{picture.born}, log.stretch, EventTime{twins->second.front()}});
     }

@@ -64,6 +64,7 @@ class Origin final : public Node {
   void resume_chunks(const ChunkMark& last) { chunker_.resume(last); }
   // For one that is elected. See Announcer.
   void appoint(Instant now, const Appointment& appointment) { announcer_.appoint(now, appointment); }
+  void note_moment(Instant now, EventTime time) { announcer_.note_moment(now, time); }
   void leap(Instant now) { announcer_.leap(now); }
   // Its segments' births go on from its predecessor's last.
   void date_after(EventTime born) { last_born_ = std::max(last_born_, born); }

@@ -17,6 +17,10 @@ constexpr Duration kTrackerSilence = 4 * kAnnounceInterval;
 constexpr Duration kStaleTestimony = 1min;
 // Viewers of an earlier run call again within this time, and tell its clock.
 constexpr Duration kWaitForViewers = 2s;
+// Whoever still has the event clock gets this long to tell it, before it is resumed from the folder.
+constexpr Duration kWaitToResume = 3s;
+// More than two inputs may be apart, so that nothing new passes for a version of what is stored.
+constexpr Duration kResumingStep = 10s;
 constexpr Duration kFirstWarning = 1s;
 constexpr Duration kWarningInterval = 10s;
 constexpr Duration kAudienceGoesStale = 2s;
@@ -53,6 +57,11 @@ void Announcer::set_spare_lanes(int count) { spare_lanes_ = count; }
 void Announcer::set_wall_clock(Instant now, EventTime time) {
   config_.wall_clock = time - (now - created_);
   last_resort_.set_wall_clock(now, time);
+}
+
+void Announcer::note_moment(Instant now, EventTime time) {
+  if (config_.last_moment && time > *config_.last_moment + kResumingStep + (now - created_))
+    config_.last_moment = time - (now - created_);
 }
 
 void Announcer::appoint(Instant now, const Appointment& appointment) {
@@ -275,7 +284,8 @@ void Announcer::take_testimony(Instant now, Instant sent, Session& session, cons
                        .wall_clock = status.wall_clock,
                        .running_clock = status.running_clock,
                        .retold_clock = status.retold_clock,
-                       .receipt = status.receipt};
+                       .receipt = status.receipt,
+                       .is_own = session.address == config_.own_tracker};
   if (status.beacon) session.testimony->beacon = status.beacon->beacon;
   const Duration wait = (now - sent) + (status.running_clock ? kWaitIfKnown : kWaitIfUnknown);
   decide_at_ = std::min(decide_at_, now + wait);
@@ -295,7 +305,10 @@ std::vector<Testimony> Announcer::recent_testimonies() const {
 }
 
 OwnKnowledge Announcer::own_knowledge(Instant now) const {
-  return {config_.wall_clock + (now - created_), config_.last_stored, config_.key_is_new};
+  const Duration age = now - created_;
+  OwnKnowledge own{config_.wall_clock + age, config_.last_stored, config_.key_is_new, config_.elected};
+  if (config_.last_moment && age >= kWaitToResume) own.resumed = *config_.last_moment + kResumingStep + age;
+  return own;
 }
 
 void Announcer::try_to_start(Instant now) {

@@ -30,6 +30,8 @@ struct AnnouncerConfig {
   Rate net_cap;                              // See Claim.
   std::optional<Address> own_tracker;        // The one that shares this host, and so its wall clock.
   std::vector<std::uint64_t> revoked_edges;  // See Claim.
+  // The latest time that its folder names, if that is no copy and lacks nothing.
+  std::optional<EventTime> last_moment;
 };
 
 // The outcome of an election.
@@ -57,6 +59,8 @@ class Announcer {
   [[nodiscard]] SegmentId ended_before() const { return ended_before_; }
   // The host's clock may be set while it waits to begin.
   void set_wall_clock(Instant now, EventTime time);
+  // A partner has shown that the event clock has been there.
+  void note_moment(Instant now, EventTime time);
   void appoint(Instant now, const Appointment& appointment);
   // Begins a run in its term's present range, and so leaves a predecessor's, or one that is used up.
   void leap(Instant now);

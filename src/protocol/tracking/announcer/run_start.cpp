@@ -11,6 +11,9 @@ constexpr Duration kAgreement = 2s;
 // A reading this little behind what is proved is only imprecise.
 constexpr Duration kImprecision = 250ms;
 
+// A wall clock that is less behind is waited for, or quick restarts would add up their steps.
+constexpr Duration kLongestWait = 15s;
+
 // Of a wait beyond the longest delay, this much is made good. It numbers five minutes of input at once.
 constexpr Duration kMostCredit = 2s;
 // At least, over a long run.
@@ -45,7 +48,18 @@ Reading clock_of_newest_run(Instant now, std::span<const Testimony> testimonies,
   return latest;
 }
 
-Reading confirmed_wall_clock(Instant now, std::span<const Testimony> testimonies, EventTime ours) {
+// A later run can step forward from a slow clock, but never back from a fast one.
+EventTime earliest_wall_clock(Instant now, std::span<const Testimony> testimonies, EventTime floor = {}) {
+  EventTime earliest = EventTime::max();
+  for (const Testimony& each : testimonies) {
+    if (const EventTime time = *advanced(now, each, each.wall_clock); time >= floor)
+      earliest = std::min(earliest, time);
+  }
+  return earliest;
+}
+
+Reading confirmed_wall_clock(Instant now, std::span<const Testimony> testimonies, const OwnKnowledge& own,
+                             EventTime floor) {
   Reading latest;
   for (const Testimony& each : testimonies) {
     const EventTime theirs = *advanced(now, each, each.wall_clock);
@@ -53,8 +67,14 @@ Reading confirmed_wall_clock(Instant now, std::span<const Testimony> testimonies
     const auto confirms = [&](const Testimony& other) {
       return &other != &each && agrees(*advanced(now, other, other.wall_clock));
     };
-    if (agrees(ours) || std::ranges::any_of(testimonies, confirms))
+    if (std::ranges::any_of(testimonies, confirms)) {
       latest = std::max(latest, Reading{theirs});
+    } else if (agrees(own.wall_clock)) {
+      // Terms keep the partners' numbers apart, whichever clock is right.
+      const bool yields = each.is_own && own.has_partners && floor != EventTime{};
+      latest = std::max(
+          latest, Reading{yields ? std::min(theirs, earliest_wall_clock(now, testimonies, floor)) : theirs});
+    }
   }
   return latest;
 }
@@ -75,14 +95,6 @@ Reading believed_retelling(Instant now, std::span<const Testimony> testimonies, 
   return std::min(retold, Reading{floor + kMostHearsay});
 }
 
-// A later run can step forward from a slow clock, but would have to wait for a fast one.
-EventTime earliest_wall_clock(Instant now, std::span<const Testimony> testimonies) {
-  EventTime earliest = EventTime::max();
-  for (const Testimony& each : testimonies)
-    earliest = std::min(earliest, *advanced(now, each, each.wall_clock));
-  return earliest;
-}
-
 }  // namespace
 
 Result<EventTime> choose_run_start(Instant now, std::span<const Testimony> testimonies,
@@ -91,12 +103,13 @@ Result<EventTime> choose_run_start(Instant now, std::span<const Testimony> testi
   const EventTime floor = proved_floor(testimonies, own.last_stored);
   const Reading running = clock_of_newest_run(now, testimonies, &Testimony::running_clock);
   const Reading retold = believed_retelling(now, testimonies, own, floor);
-  const Reading wall = confirmed_wall_clock(now, testimonies, own.wall_clock);
+  const Reading wall = confirmed_wall_clock(now, testimonies, own, floor);
   const Reading first_wall = advanced(now, testimonies[0], testimonies[0].wall_clock);
 
   for (const Reading& reading : {running, retold ? std::max(retold, wall ? wall : first_wall) : wall}) {
     if (reading && *reading + kImprecision >= floor) return std::max(*reading, floor) + 1ms;
   }
+  if (wall && *wall + kLongestWait < floor && own.resumed >= floor) return *own.resumed;
   if (own.key_is_new && floor == EventTime{}) return earliest_wall_clock(now, testimonies) + 1ms;
   if (wall) {
     return fail(

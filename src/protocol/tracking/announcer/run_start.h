@@ -17,6 +17,7 @@ struct Testimony {
   std::optional<EventTime> running_clock;
   std::optional<EventTime> retold_clock;
   std::optional<Receipt> receipt;
+  bool is_own = false;  // That tracker shares the origin's host.
 };
 
 // What that origin knows by itself.
@@ -24,6 +25,9 @@ struct OwnKnowledge {
   EventTime wall_clock;
   std::optional<EventTime> last_stored;
   bool key_is_new = false;
+  bool has_partners = false;
+  // A reading that goes on from the last thing in its folder, if that is no copy and lacks nothing.
+  std::optional<EventTime> resumed;
 };
 
 // Anybody can retell a clock, so that takes it only 2 s beyond the servers' wall clocks. If those are
@@ -35,8 +39,10 @@ inline constexpr Duration kMostHearsay = 10min;
 // What the event clock may safely read at `now`, or why that cannot be told. In order of preference:
 //  1. the running clock of a tracker that heard the newest known run;
 //  2. the clock that viewers of that run tell, within limits, or a tracker's wall clock if that is later;
-//  3. a tracker's wall clock that a second host confirms;
-//  4. for a key that was never used, where any number is safe: the earliest of the trackers' wall clocks.
+//  3. a tracker's wall clock that a second host confirms. With partners, our own tracker's yields to
+//     an earlier one;
+//  4. the resumed clock, if that wall clock is far behind, as after a fast one has been set right;
+//  5. for a key that was never used, where any number is safe: the earliest of the trackers' wall clocks.
 // None is believed if it is behind the disk, a beacon or a receipt: these may be old, so they can refute a
 // reading but never supply one. Nor is our own wall clock more than a witness, so setting it back changes
 // nothing.
