@@ -27,5 +27,12 @@ TEST(RtpPayload, TheHeaderAloneTellsWhereThePacketsAre) {
   }
 }
 
+TEST(RtpPayload, NeitherADynamicTypeNorAFalseBitForPaddingLeavesTheHeaderIn) {
+  const Bytes packets(7 * kTsPacketBytes, kTsSyncByte);
+  for (const Bytes& start : {Bytes{0x80, 96}, Bytes{0xa0, 33}})
+    EXPECT_EQ(payload_of(testing::join({start, {0, 0, 0, 0, 0, 0, 0x12, 0x34, 0x47, 0x56}, packets})),
+              packets);
+}
+
 }  // namespace
 }  // namespace mixcast::ingest

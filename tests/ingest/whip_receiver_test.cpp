@@ -163,6 +163,33 @@ TEST_F(WhipReceiver, SoundWhoseClockStoodResumesBesideThePicture) {
   }
 }
 
+TEST_F(WhipReceiver, ShortMutesDoNotAddUp) {
+  stream(1s);
+  report_both();
+  for (const Duration between : {400ms, 120ms}) {
+    for (int mutes = 0; mutes < 8; ++mutes) {
+      stream(80ms, true, false);
+      stream(between);
+    }
+    stream(400ms);
+    EXPECT_EQ(audio_time, picture_time);
+  }
+}
+
+TEST(LipSync, JitterMovesNothing) {
+  LipSync sync;
+  Random line{1};
+  Instant now{};
+  for (Duration time{}; time < 1h; time += 20ms) {
+    now = std::max<Instant>(now, Instant{} + time + static_cast<int>(line.below(120)) * 1ms);
+    if (time % 40ms == 0s) sync.note_packet(LipSync::Track::kVideo, now, time);
+    sync.note_packet(LipSync::Track::kAudio, now, time);
+    sync.advance(now);
+    ASSERT_FALSE(sync.holds_audio());
+  }
+  EXPECT_EQ(sync.delay(LipSync::Track::kAudio), 0s);
+}
+
 TEST_F(WhipReceiver, SoundThatWasOnlyHeldUpKeepsItsPlace) {
   stream(1s);
   stream(2s, true, false);

@@ -33,6 +33,10 @@ TEST(WhipSession, AudioThatIsNotConvertedAtTheEndIsLogged) {
   EXPECT_THAT(log_with("sed d"), ::testing::Not(says_so));
 }
 
+TEST(WhipSession, ASlowConverterMayFinish) {
+  EXPECT_THAT(log_with("sleep 2"), ::testing::Not(::testing::HasSubstr("lost the last audio")));
+}
+
 TEST(WhipSession, AnEndThatNeverCameIsLogged) {
   const auto says_so = ::testing::HasSubstr("lost whatever a publisher sent in its last");
   EXPECT_THAT(log_with("sed d", 14s), says_so);

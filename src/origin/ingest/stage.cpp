@@ -35,6 +35,7 @@ Stage::Turn::~Turn() {
   heard_ = host_now() - kFalteringAfterSilence;  // So the next encoder waits while the transcoder finishes.
   junk_bytes_ += take_stream().framer.held_bytes();
   expect_more(false);
+  announce(converter_waits_, false);
   announce_clear_line(STDOUT_FILENO, std::nullopt);
   tell_of_junk();
   const std::lock_guard lock{stage_.mutex_};
@@ -88,7 +89,7 @@ void Stage::Turn::expect_more(bool waits) { announce(input_waits_, waits); }
 void Stage::Turn::announce(bool& part_waits, bool waits) {
   const std::lock_guard lock{backlog_mutex_};
   if (std::exchange(part_waits, waits) != waits)
-    announce_backlog(STDOUT_FILENO, input_waits_ || transcoder_waits_);
+    announce_backlog(STDOUT_FILENO, input_waits_ || transcoder_waits_ || converter_waits_);
 }
 
 void Stage::Turn::note_line(bool seems_empty) {

@@ -62,6 +62,8 @@ class Stage {
     // Tells the origin whether more has arrived than has been written, so that an End waits for it.
     // A write that may have to wait says so itself, and it is for the caller to take that back.
     void expect_more(bool waits);
+    // The same for input that a converter holds, until the turn ends.
+    void expect_conversion() { announce(converter_waits_, true); }
     // For each arrival: whether the line's queue seems empty. The origin is told while the line is clear.
     void note_line(bool seems_empty);
     // For a sender that goes on with the same stream in its next turn.
@@ -85,9 +87,10 @@ class Stage {
     std::string who_;
     std::function<void()> hang_up_;
     std::atomic<Instant> heard_;  // kNever during a write.
-    std::mutex backlog_mutex_;    // For the next two.
+    std::mutex backlog_mutex_;    // For the next three.
     bool input_waits_ = false;
     bool transcoder_waits_ = false;
+    bool converter_waits_ = false;
     LineWatch line_;
     std::optional<bool> line_clear_;
     Stream stream_;

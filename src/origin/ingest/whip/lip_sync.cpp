@@ -5,7 +5,9 @@
 namespace mixcast::ingest::whip {
 namespace {
 
-constexpr Duration kShortestPause = 150ms;  // The reports mend a shorter one.
+constexpr Duration kShortestPause = 40ms;  // The reports mend a shorter one.
+// Jitter often looks like a shorter one at first, and must not hold up the audio.
+constexpr Duration kShortestHeldPause = 150ms;
 constexpr Duration kTimeToCatchUp = 200ms;
 constexpr std::size_t kRecentReports = 4;
 constexpr Duration kUnnoticedSkew = 30ms;
@@ -19,8 +21,16 @@ void LipSync::note_packet(Track track, Instant now, Duration time) {
   if (track == Track::kVideo) {
     video_.lag = lag;
   } else {
-    if (const Duration before = audio_.lag.value_or(lag); !pause_ && lag - before >= kShortestPause)
-      pause_ = Pause{now + kTimeToCatchUp, before, video_lag_at_audio_, lag - before};
+    if (const Duration before = audio_.lag.value_or(lag); !holds_audio() && lag - before >= kShortestPause) {
+      // Pauses that follow closely count as one.
+      const Pause first = pause_.value_or(Pause{.audio_lag = before, .video_lag = video_lag_at_audio_});
+      pause_ = Pause{.judged_at = now + kTimeToCatchUp,
+                     .audio_lag = first.audio_lag,
+                     .video_lag = first.video_lag,
+                     .audio_rise = lag - first.audio_lag,
+                     .video_rise = first.video_rise,
+                     .holds_audio = lag - before >= kShortestHeldPause};
+    }
     audio_.lag = lag;
     video_lag_at_audio_ = video_.lag;
   }

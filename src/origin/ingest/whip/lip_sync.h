@@ -24,7 +24,7 @@ class LipSync {
   void advance(Instant now);
 
   // Audio has come late. It must wait until it shows whether it was held up, or its clock has stood.
-  [[nodiscard]] bool holds_audio() const { return pause_.has_value(); }
+  [[nodiscard]] bool holds_audio() const { return pause_ && pause_->holds_audio; }
   [[nodiscard]] Duration delay(Track track) const { return (track == Track::kVideo ? video_ : audio_).delay; }
 
  private:
@@ -39,6 +39,7 @@ class LipSync {
     std::optional<Duration> video_lag;
     Duration audio_rise{};  // The least since the pause.
     Duration video_rise{};  // The most since the pause.
+    bool holds_audio = false;
   };
 
   void follow_reports();

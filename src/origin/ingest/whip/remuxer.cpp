@@ -8,7 +8,7 @@ namespace {
 
 constexpr int kPmtPid = 0x1000;
 constexpr int kOpusPid = 0x101;
-constexpr Duration kLongestFinish = 900ms;  // A dropped publisher has a second to leave.
+constexpr Duration kLongestFinish = 10s;  // Then it has hung. An End is answered after 15 s.
 // `async` fills a lost packet's time with silence, and follows a step in the timestamps.
 constexpr const char* kConversion =
     "-probesize 32 -analyzeduration 0 -copyts -f mpegts -i pipe:0 -af aresample=async=1:min_hard_comp=0.01 "

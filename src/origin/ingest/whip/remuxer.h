@@ -16,7 +16,7 @@ class Remuxer {
   void add(const Receiver::Frame& frame);
   // Whole TS packets. Call it every few milliseconds. It fails if FFmpeg has died.
   Result<Bytes> poll();
-  // The rest, for which it waits a moment.
+  // The rest, for which it waits.
   [[nodiscard]] Bytes finish();
   // After `finish`, the audio that FFmpeg still has is lost.
   [[nodiscard]] bool is_converting() const { return converter_ && !converter_->has_ended(); }

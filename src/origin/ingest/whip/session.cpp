@@ -82,10 +82,11 @@ void Session::finish(Instant now) {
     tell(fmt::format("lost whatever {} sent in its last {:.1f} s, in which no packet came", who_,
                      std::chrono::duration<double>{now - heard_}.count()));
   }
+  if (const Bytes farewell = security_.close(); reply_ && !farewell.empty()) reply_(farewell);
+  turn_->expect_conversion();
   if (const Bytes rest = remuxer_.finish(); !rest.empty()) spool_.write(rest);
   if (remuxer_.is_converting())
     tell(fmt::format("lost the last audio of {}, since FFmpeg did not convert it in time", who_));
-  if (const Bytes farewell = security_.close(); reply_ && !farewell.empty()) reply_(farewell);
 }
 
 }  // namespace mixcast::ingest::whip
