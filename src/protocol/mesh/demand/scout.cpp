@@ -21,7 +21,8 @@ constexpr int kHandful = 4;
 // The first two come at once, before any handshake can have ended.
 constexpr int kFruitlessBatches = 3;
 constexpr Duration kTrial = 1200ms;
-// A captive joiner has nobody else to turn to until its tracker lets it ask again.
+// A captive joiner has nobody else to turn to until its tracker lets it ask again. Its word is enough,
+// since the proof may take longer than another's trial.
 constexpr Duration kCaptiveTrial = 6s;
 constexpr Duration kEdgeSilence = tuning::kIdleStatusPeriod + 200ms;
 constexpr Duration kShortLoan = 1s;
@@ -207,7 +208,7 @@ void Scout::call_for_help(Instant now) {
 bool Scout::is_idle(Instant now, const Neighbor& neighbor) const {
   if (&neighbor == edge()) return false;
   if (neighbors_.is_backup_edge(neighbor.peer) && now - needed_backup_ < kBackupMemory) return false;
-  const Duration trial = neighbor.offer.captive && !neighbor.offer.plays ? kCaptiveTrial : kTrial;
+  const Duration trial = neighbor.claims_captive && !neighbor.offer.plays ? kCaptiveTrial : kTrial;
   return !neighbors_.seats().held_by(now, neighbor.id) && now - neighbor.opened >= trial &&
          !lanes_.falls_back_on(now, neighbor.peer);
 }

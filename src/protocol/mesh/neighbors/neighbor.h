@@ -23,6 +23,7 @@ struct Neighbor {
   std::optional<Instant> status_heard;
   wire::Holdings holdings;
   wire::Offer offer;
+  bool claims_captive = false;  // Its offer says so only once that is proved.
   Duration alarm{};
   wire::LaneSet granted_lanes = 0;
 

@@ -238,6 +238,7 @@ void Neighborhood::note_status_heard(Instant arrived, const Neighbor& from, cons
   neighbor.status_heard = arrived;
   neighbor.holdings = status.holdings;
   neighbor.offer = offer;
+  neighbor.claims_captive = status.offer.captive;
   neighbor.alarm = status.alarm;
   neighbor.granted_lanes = granted_in(status);
   if (!status.echo) return;
