@@ -34,7 +34,13 @@ std::vector<Clip> extract(const joiner::Take& take, std::int64_t from, std::int6
 
 std::vector<Clip> extract_before(Spot spot) {
   const std::size_t before = spot.take->pictures_before(spot.position);
-  return extract(*spot.take, spot.take->pictures[before - std::min(before, kPicturesAroundSeam)].begin,
+  const std::vector<Picture>& pictures = spot.take->pictures;
+  // A rung that each server transcodes can change only at a keyframe.
+  std::size_t keyframe = before - std::min<std::size_t>(before, 1);
+  const Duration earliest = pictures[keyframe].born - kLongestKeyframeInterval;
+  while (keyframe > 0 && !pictures[keyframe].keyframe && pictures[keyframe - 1].born >= earliest) --keyframe;
+  return extract(*spot.take,
+                 pictures[std::min(keyframe, before - std::min(before, kPicturesAroundSeam))].begin,
                  spot.position);
 }
 

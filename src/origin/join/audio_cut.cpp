@@ -1,119 +1,15 @@
 #include "origin/join/audio_cut.h"
 
 #include "media/skew.h"
-#include "origin/join/pictures.h"
+#include "origin/join/gap_cut.h"
 
 namespace mixcast::joiner {
 namespace {
 
 using Verdict = AudioCut::Verdict;
+using Track = SeamTrack;
 
-constexpr std::int64_t kCompared = 4096;  // Bytes on either side of a cut.
-constexpr std::int64_t kFurthestCut = kTsTicksPerSecond * 3 / 2;
 constexpr std::int64_t kFewestCompared = 8;
-
-void append(Bytes& to, ByteView bytes) { to.insert(to.end(), bytes.begin(), bytes.end()); }
-
-struct Pes {
-  std::size_t packet = 0;
-  std::int64_t begin = 0;  // In the track's bytes.
-  std::int64_t end = 0;
-  std::int64_t time = 0;
-  bool follows_gap = false;
-  bool has_gap = false;  // Its bytes end there.
-};
-
-// One track around a seam.
-struct Track {
-  std::vector<TsPacket> packets;
-  Repeats repeats;
-  Bytes bytes;
-  std::vector<Pes> all;
-  std::size_t seam_packet = 0;
-  std::int64_t seam = 0;  // In the bytes.
-  std::int64_t earliest_cut = 0;
-  bool has_split_header = false;  // A PES header spans TS packets, so it cannot be rewritten.
-  std::span<const Pes> run;
-
-  Track(int pid, Surroundings input) {
-    PesLosses losses;
-    for (const TsPacket packet : ts_packets(input.before)) add(pid, packet, losses);
-    seam_packet = packets.size();
-    seam = std::ssize(bytes);
-    for (const TsPacket packet : ts_packets(input.after)) add(pid, packet, losses);
-  }
-
-  void add(int pid, const TsPacket& packet, PesLosses& losses) {
-    if (packet.pid() != pid || packet.payload().empty()) return;
-    if (repeats.is_repeat(packet)) return packets.push_back(packet);
-    const bool gap = losses.follows_loss(packet);
-    // A PES packet without a timestamp counts as more of the one before.
-    if (const auto time = packet.dts()) all.push_back({packets.size(), std::ssize(bytes), 0, *time, gap});
-    packets.push_back(packet);
-    const ByteView head = packet.payload();
-    has_split_header |= packet.starts_unit() && (head.size() < 9 || head.size() < 9U + head[8]);
-    if (all.empty()) return;
-    all.back().has_gap |= gap && !packet.dts();
-    if (!all.back().has_gap) append(bytes, packet.elementary_bytes());
-    all.back().end = std::ssize(bytes);
-  }
-
-  // How many PES packets begin before the seam.
-  [[nodiscard]] std::size_t begun() const {
-    return std::ranges::lower_bound(all, seam_packet, {}, &Pes::packet) - all.begin();
-  }
-  [[nodiscard]] std::int64_t step_after(std::size_t i) const {
-    return ticks_between(all[i].time, all[i + 1].time);
-  }
-  [[nodiscard]] std::int64_t usual_step() const {
-    std::vector<std::int64_t> steps;
-    for (std::size_t i = 0; i + 1 < all.size(); ++i) steps.push_back(step_after(i));
-    std::ranges::sort(steps);
-    return steps.empty() ? kTsTicksPerSecond : steps[steps.size() / 2];
-  }
-
-  // Sets `run` to the PES packets around that one which follow each other without a loss, or a longer step.
-  void choose_run(std::size_t around, std::int64_t longest) {
-    const auto goes_on = [&](std::size_t i) {
-      return !all[i].has_gap && !all[i + 1].follows_gap && std::abs(step_after(i)) <= longest;
-    };
-    std::size_t first = std::min(around, all.size() - 1);
-    std::size_t last = first;
-    while (first > 0 && goes_on(first - 1)) --first;
-    while (last + 1 < all.size() && goes_on(last)) ++last;
-    run = std::span{all}.subspan(first, last + 1 - first);
-  }
-
-  [[nodiscard]] bool ends_in_repeats() const {
-    const ByteView end = ByteView{bytes}.first(run.back().end).last(std::min(kCompared, run.back().end));
-    const ByteView last = end.last(std::min<std::size_t>(end.size(), 64));
-    return std::ranges::search(end, last).begin() != last.begin();
-  }
-
-  [[nodiscard]] Bytes packets_between(std::size_t from, std::size_t to) const {
-    Bytes media;
-    for (; from < to; ++from) append(media, packets[from].bytes());
-    return media;
-  }
-
-  // The TS packets of a PES packet with only its first bytes.
-  [[nodiscard]] Bytes shortened(const Pes& pes, std::size_t keep) const {
-    Bytes media;
-    Repeats copies;
-    for (std::size_t at = pes.packet; keep > 0; ++at) {
-      if (copies.is_repeat(packets[at])) continue;
-      const ByteView whole = packets[at].payload();
-      const std::size_t header = whole.size() - packets[at].elementary_bytes().size();
-      Bytes payload{whole.begin(), whole.begin() + std::min(whole.size(), header + keep)};
-      const std::size_t length = header + keep - kPesPrefixBytes;
-      if (header > 0 && length < static_cast<std::size_t>(payload[4] << 8 | payload[5]))
-        payload[4] = length >> 8, payload[5] = length;
-      keep -= payload.size() - header;
-      append(media, with_payload(packets[at], payload));
-    }
-    return media;
-  }
-};
 
 // Whether both have begun the same PES packet last, and are equally far with it, as with one muxer.
 bool are_in_step(const Track& old, const Track& next, std::int64_t offset) {
@@ -155,35 +51,6 @@ std::optional<std::int64_t> locate(const Track& old, const Track& next, const Pe
   return std::ranges::min(places, {}, [&](std::int64_t x) { return std::abs(x - guess); });
 }
 
-AudioCut cut_at(const Track& old, std::int64_t x, const Track& next, const Pes& first) {
-  AudioCut cut;
-  const Pes& last = *std::ranges::lower_bound(old.run, x, {}, &Pes::end);
-  const std::size_t kept = std::min(last.packet, old.seam_packet);
-  cut.dropped = old.seam_packet - kept;
-  cut.old_rest = old.packets_between(kept, last.packet);
-  append(cut.old_rest, old.shortened(last, x - last.begin));
-  // Packets that would only be written again stay where they are.
-  const Bytes written = old.packets_between(kept, old.seam_packet);
-  const std::size_t same =
-      (std::ranges::mismatch(written, cut.old_rest).in1 - written.begin()) / kTsPacketBytes;
-  cut.dropped -= same;
-  cut.old_rest.erase(cut.old_rest.begin(), cut.old_rest.begin() + same * kTsPacketBytes);
-  cut.new_lead = next.packets_between(first.packet, next.seam_packet);
-  // Where both have the same PES packet, the new input only completes it.
-  const auto dropped = std::span{old.packets}.first(old.seam_packet).last(cut.dropped);
-  const auto repeats = [](const TsPacket& one, const TsPacket& other) {
-    return one.starts_unit() == other.starts_unit() && std::ranges::equal(one.payload(), other.payload());
-  };
-  if (cut.old_rest.empty() && first.packet + dropped.size() <= next.seam_packet &&
-      std::ranges::equal(dropped, std::span{next.packets}.subspan(first.packet, dropped.size()), repeats))
-    cut.new_lead = next.packets_between(first.packet + std::exchange(cut.dropped, 0), next.seam_packet);
-  const bool near_loss =
-      old.run.back().has_gap || (next.run.back().has_gap && next.run.back().packet < next.seam_packet);
-  cut.lead_is_new = !near_loss && next.seam - first.begin > old.seam - x;
-  cut.skipped = first.packet - std::min(first.packet, next.seam_packet);
-  return cut;
-}
-
 std::optional<AudioCut> cut_runs(const Track& old, const Track& next, std::int64_t offset) {
   std::vector<Pes> candidates{next.run.begin(), next.run.end()};
   std::ranges::stable_sort(candidates, {}, [&](const Pes& pes) { return std::abs(pes.begin - next.seam); });
@@ -217,6 +84,11 @@ std::optional<AudioCut> cut_at_keyframe(const Track& old, const Track& next, std
   };
   std::vector<Pes> candidates{next.run.begin(), next.run.end()};
   std::ranges::stable_sort(candidates, {}, [&](const Pes& pes) { return std::abs(pes.begin - next.seam); });
+  // Each connection's timestamps may begin anew, so equal ones count only if they are equal at the seam too.
+  const Pes at_seam =
+      std::ranges::min(old.run, {}, [&](const Pes& pes) { return std::abs(pes.begin - old.seam); });
+  if (std::abs(ticks_between(at_seam.time + offset, candidates.front().time)) > kFurthestCut)
+    return std::nullopt;
   for (const Pes& first : candidates) {
     for (const Pes& twin : is_keyframe(next, first) ? old.run : std::span<const Pes>{}) {
       if (std::abs(ticks_between(twin.time + offset, first.time)) <= kRounding && is_keyframe(old, twin) &&
@@ -291,6 +163,35 @@ Verdict judge_by_timestamps(const Track& old, const Track& next, std::int64_t of
 
 }  // namespace
 
+AudioCut cut_at(const Track& old, std::int64_t x, const Track& next, const Pes& first) {
+  AudioCut cut;
+  const Pes& last = *std::ranges::lower_bound(old.run, x, {}, &Pes::end);
+  const std::size_t kept = std::min(last.packet, old.seam_packet);
+  cut.dropped = old.seam_packet - kept;
+  cut.old_rest = old.packets_between(kept, last.packet);
+  Track::append(cut.old_rest, old.shortened(last, x - last.begin));
+  // Packets that would only be written again stay where they are.
+  const Bytes written = old.packets_between(kept, old.seam_packet);
+  const std::size_t same =
+      (std::ranges::mismatch(written, cut.old_rest).in1 - written.begin()) / kTsPacketBytes;
+  cut.dropped -= same;
+  cut.old_rest.erase(cut.old_rest.begin(), cut.old_rest.begin() + same * kTsPacketBytes);
+  cut.new_lead = next.packets_between(first.packet, next.seam_packet);
+  // Where both have the same PES packet, the new input only completes it.
+  const auto dropped = std::span{old.packets}.first(old.seam_packet).last(cut.dropped);
+  const auto repeats = [](const TsPacket& one, const TsPacket& other) {
+    return one.starts_unit() == other.starts_unit() && std::ranges::equal(one.payload(), other.payload());
+  };
+  if (cut.old_rest.empty() && first.packet + dropped.size() <= next.seam_packet &&
+      std::ranges::equal(dropped, std::span{next.packets}.subspan(first.packet, dropped.size()), repeats))
+    cut.new_lead = next.packets_between(first.packet + std::exchange(cut.dropped, 0), next.seam_packet);
+  const bool near_loss =
+      old.run.back().has_gap || (next.run.back().has_gap && next.run.back().packet < next.seam_packet);
+  cut.lead_is_new = !near_loss && next.seam - first.begin > old.seam - x;
+  cut.skipped = first.packet - std::min(first.packet, next.seam_packet);
+  return cut;
+}
+
 std::set<int> audio_pids(ByteView media) {
   std::set<int> pids;
   for (const TsPacket packet : ts_packets(media)) {
@@ -300,7 +201,7 @@ std::set<int> audio_pids(ByteView media) {
 }
 
 AudioCut cut_audio(int pid, Surroundings old_input, Surroundings new_input, std::int64_t offset,
-                   std::int64_t written) {
+                   std::int64_t written, bool at_gap) {
   Track old{pid, old_input};
   Track next{pid, new_input};
   if (old.has_split_header || next.has_split_header) {
@@ -310,11 +211,13 @@ AudioCut cut_audio(int pid, Surroundings old_input, Surroundings new_input, std:
     };
     return {last(old) == last(next) ? Verdict::kExact : Verdict::kUnproved};
   }
-  if (old.all.empty() || next.all.empty() || (written >= 0 && are_in_step(old, next, offset))) return {};
+  if (old.all.empty() || next.all.empty()) return {};
   const std::size_t first_packet =
       std::max<std::int64_t>(static_cast<std::int64_t>(old.seam_packet) - written, 0);
   const auto first = std::ranges::lower_bound(old.all, first_packet, {}, &Pes::packet);
   old.earliest_cut = first != old.all.end() ? first->begin : old.all.back().end;
+  if (const auto cut = at_gap ? cut_at_gap(old, next, offset) : std::nullopt) return *cut;
+  if (written >= 0 && are_in_step(old, next, offset)) return {};
   const std::size_t current = std::max<std::size_t>(old.begun(), first - old.all.begin() + 1) - 1;
   // A long step is usually audio that the encoder has dropped, but may be silence that packs tightly.
   for (const bool strict : {true, false}) {
@@ -325,8 +228,10 @@ AudioCut cut_audio(int pid, Surroundings old_input, Surroundings new_input, std:
     next.choose_run(next.begun(), longest(next));
     if (const auto cut = cut_runs(old, next, offset)) return *cut;
   }
-  if (const auto cut = cut_at_keyframe(old, next, offset)) return *cut;
   if (const auto cut = cut_beside_break(old, current, next, offset)) return *cut;
+  old.choose_run(current, kTsTicksPerSecond);
+  next.choose_run(next.begun(), kTsTicksPerSecond);
+  if (const auto cut = cut_at_keyframe(old, next, offset)) return *cut;
   old.choose_run(current, old.usual_step() * 3 / 2);
   next.choose_run(first_not_stale(old, next, offset), next.usual_step() * 3 / 2);
   // Each keeps all that it has up to the loss, or from it.
@@ -350,7 +255,7 @@ Bytes with_payload(const TsPacket& packet, ByteView payload) {
     bytes[3] |= 0x20;
     bytes[kHeaderBytes] = size - kHeaderBytes - 1;
   }
-  append(bytes, payload);
+  Track::append(bytes, payload);
   return bytes;
 }
 

@@ -38,8 +38,9 @@ struct AudioCut {
 
 // `offset` leads from the old input's timestamps to the new one's. So many of the old input's packets before
 // the seam are `written`. That is negative if an earlier cut has it begin only after the seam.
+// A seam is `at_gap` if the new input's pictures resume there.
 [[nodiscard]] AudioCut cut_audio(int pid, Surroundings old_input, Surroundings new_input, std::int64_t offset,
-                                 std::int64_t written = INT32_MAX);
+                                 std::int64_t written = INT32_MAX, bool at_gap = false);
 
 // That packet with a payload that is no longer than its own, and stuffing for the rest.
 [[nodiscard]] Bytes with_payload(const TsPacket& packet, ByteView payload);

@@ -24,6 +24,9 @@ struct Clip {
   }
 };
 
+// A seam's surroundings reach back to the last keyframe, if that is no longer ago.
+inline constexpr Duration kLongestKeyframeInterval = 11s;
+
 // A change from one take to another, with what each has around it.
 struct Seam {
   std::vector<Clip> old_before;

@@ -1,12 +1,14 @@
 #include "origin/join/stitcher.h"
 
 #include "media/restamp.h"
+#include "origin/join/gap_cut.h"
 
 namespace mixcast::joiner {
 namespace {
 
 // They outlast what a seam is given of its surroundings.
 constexpr std::size_t kHeldClips = 512;
+constexpr std::size_t kMostHeldClips = 4096;
 
 }  // namespace
 
@@ -33,8 +35,10 @@ void Stitcher::cut_tracks(Surroundings old_input, Surroundings new_input, std::i
   for (auto& [pid, counter] : counters_) {
     if (!pids.contains(pid)) counter.shift.reset();
   }
+  const ElementaryStream* video = tables_.first(ElementaryStream::Kind::kVideo);
+  const bool at_gap = video != nullptr && resumes_at_seam(video->pid, new_input);
   for (const int pid : pids) {
-    const AudioCut cut = cut_audio(pid, old_input, new_input, offset, written[pid]);
+    const AudioCut cut = cut_audio(pid, old_input, new_input, offset, written[pid], at_gap);
     if (cut.verdict == AudioCut::Verdict::kUnproved) unproved_.insert(held_.back().born);
     if (cut.verdict == AudioCut::Verdict::kLostInBoth) losses_.insert(held_.back().born);
     drop_last(pid, cut.dropped);
@@ -97,6 +101,8 @@ Result<> Stitcher::finish() {
 Result<> Stitcher::pass_on(std::size_t most_held) {
   for (; held_.size() > most_held; held_.pop_front()) {
     Held& clip = held_.front();
+    const Duration age = held_.back().born - clip.born;
+    if (most_held > 0 && held_.size() < kMostHeldClips && age <= kLongestKeyframeInterval + 1s) break;
     clip.size = clip.media.size();
     for (auto shift = clip.shifts.begin(); const TsPacket packet : ts_packets(clip.media))
       holes_.add(packet, *shift++, clip.born);

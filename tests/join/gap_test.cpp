@@ -1,0 +1,91 @@
+// Both servers' inputs have a gap, and the two gaps overlap.
+
+#include "base/random.h"
+#include "media/restamp.h"
+#include "tests/join/servers.h"
+#include "tests/join/studio.h"
+
+namespace mixcast::testing {
+namespace {
+
+constexpr int kSecondVideoPid = 0x102;
+
+Bytes ladder(const std::string& more = "") {
+  return encode(
+      {.codecs =
+           "-map 0 -c:v libx264 -bf 0 -s:v:1 128x72 -c:a aac -program st=0:st=1 -program st=2:st=1 " + more});
+}
+
+std::map<int, std::vector<Bytes>> units_by_pid(ByteView stream) {
+  std::map<int, std::vector<Bytes>> tracks;
+  for (AccessUnit& unit : read_units(stream)) tracks[unit.pid].push_back(std::move(unit.bytes));
+  return tracks;
+}
+
+// Without the PES packets from one count to another.
+Bytes without(ByteView stream, int from, int to) {
+  Bytes rest;
+  std::map<int, int> counters;
+  for (int count = 0; const TsPacket packet : ts_packets(stream)) {
+    count += packet.pes_stream() ? 1 : 0;
+    if (from <= count && count < to) continue;
+    rest.insert(rest.end(), packet.bytes().begin(), packet.bytes().end());
+    std::uint8_t& counter = rest[rest.size() - kTsPacketBytes + 3];
+    if (!packet.payload().empty()) counter = (counter & 0xf0) | (counters[packet.pid()]++ & 15);
+  }
+  return rest;
+}
+
+TEST(GapJoin, EveryTrackHasAllThatEitherInputGot) {
+  const Bytes show = ladder("-t 10");
+  std::vector<int> keyframes;
+  for (int count = 0; const TsPacket packet : ts_packets(show)) {
+    count += packet.pes_stream() ? 1 : 0;
+    if (packet.pid() == kVideoPid && packet.random_access()) keyframes.push_back(count);
+  }
+  Random random{1};
+  for (int round = 0; round < setting("ROUNDS", 150); ++round) {
+    const auto near = [&](int count) {
+      return count + static_cast<int>(random.below(round % 2 == 0 ? 100 : 6));
+    };
+    const auto keyframe = [&] { return keyframes[5 + random.below(2)]; };
+    const std::array gaps{near(300), keyframe(), near(300), keyframe()};
+    const std::array inputs{cuts_of(without(show, gaps[0], gaps[1])),
+                            cuts_of(without(show, gaps[2], gaps[3]))};
+    // Inputs with the same pictures get no splice (docs/open-bugs.md).
+    if (inputs[0].size() == inputs[1].size() && gaps[1] == gaps[3]) continue;
+    Servers servers;
+    servers.act(inputs[0]);
+    servers.stand_by(inputs[1]);
+    const Servers::Export result = servers.exported(joiner::Stamps::kContinued);
+    SCOPED_TRACE(::testing::PrintToString(gaps));
+    EXPECT_FALSE(result.fails);
+    auto got = units_by_pid(result.stream);
+    for (const auto& [pid, units] :
+         units_by_pid(without(show, std::max(gaps[0], gaps[2]), std::min(gaps[1], gaps[3]))))
+      EXPECT_TRUE(got[pid] == units) << "PID " << pid << " has " << got[pid].size() << " of " << units.size();
+  }
+}
+
+TEST(GapJoin, KeyframesOfTwoConnectionsAreNotPairedByTheirTimestamps) {
+  const std::vector<Cut> first = cuts_of(ladder("-t 5"));
+  const Bytes second = ladder("-t 5 -b:v:1 50k");
+  const joiner::AudioCut cut = joiner::cut_audio(kSecondVideoPid, {bytes_of(first)}, {{}, second}, 0);
+  EXPECT_EQ(cut.dropped + cut.skipped, 0);
+}
+
+TEST(GapJoin, ATranscodedRungChangesAtAKeyframeThatIsLongAgo) {
+  const std::vector<Cut> one = cuts_of(ladder("-g 250 -b:v:1 100k"));
+  const Bytes other = ladder("-g 250 -b:v:1 120k");
+  Servers servers;
+  servers.act({one.begin(), one.begin() + 470});
+  servers.act(cuts_of(other));
+  const Servers::Export result = servers.exported(joiner::Stamps::kContinued);
+  auto expected = units_by_pid(other);
+  std::copy_n(units_by_pid(bytes_of(one))[kSecondVideoPid].begin(), 250, expected[kSecondVideoPid].begin());
+  EXPECT_FALSE(result.named);
+  EXPECT_TRUE(units_by_pid(result.stream) == expected);
+}
+
+}  // namespace
+}  // namespace mixcast::testing
