@@ -85,7 +85,9 @@ std::vector<Reel::Lack> Reel::lacks() const {
     const Duration length = length_of(shown, is_last ? INT64_MAX / 2 : own[next].time, steps[next]);
     const bool at_edge = next == 0 || is_last || own[next - 1].group->part != own[next].group->part;
     const Lineup& lineup = lineups_.all[lineups_.roles[shown[0].group - groups_.data()].lineup];
-    const Duration allowed = at_edge && lineup.is_transcoded ? kTranscodersStart : kFewFrames;
+    const Duration frame = Duration{1s} * steps[next] / kTsTicksPerSecond;
+    const Duration allowed =
+        !at_edge ? kFewFrames : std::max(frame, lineup.is_transcoded ? kTranscodersStart : kFewFrames);
     lacks.push_back({shown[0].group->born, length, length > allowed});
   }
   return lacks;

@@ -137,7 +137,8 @@ bool Splitter::place(Unit& unit, int lane) {
   if (!unit.stamped && !unit.keyframe && !begun_lanes_.contains(lane)) return false;
   begun_lanes_.insert(lane);
   Timeline& timeline = unit.is_foreign ? foreign_timelines_[unit.pid] : timeline_;
-  unit.shift = timeline.place(lane, unit.dts, unit.pts, unit.pause);
+  if (unit.precedes_leap) timeline.expect_break(lane, -1);
+  unit.shift = timeline.place(lane, unit.dts, unit.pts, unit.pause, unit.unbroken);
   unit.part = timeline_.delays().size() - 1;
   unit.shift += (unit.part < known_delays_.size() ? known_delays_[unit.part] : 0) - timeline_.delays().back();
   return true;

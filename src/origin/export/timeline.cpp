@@ -17,12 +17,14 @@ std::int64_t unwrap(std::int64_t difference) { return difference << 31 >> 31; }
 
 }  // namespace
 
-std::int64_t Timeline::place(int track_number, std::int64_t dts, std::int64_t pts, std::int64_t pause) {
-  const bool first = tracks_.empty();
+std::int64_t Timeline::place(int track_number, std::int64_t dts, std::int64_t pts, std::int64_t pause,
+                             bool unbroken) {
+  const std::int64_t jitter = unbroken ? kMostJitter : 0;
+  const bool first = std::exchange(expects_break_, false);
   Track& track = tracks_[track_number];
   std::int64_t placed = end_ + unwrap(dts + shift_ + track.apart - end_);
   const std::int64_t step = unwrap(dts - std::exchange(track.dts, dts));
-  const bool goes_on = track.part >= 0 && step >= -kMostJitter && step <= kLongestStep + pause;
+  const bool goes_on = track.part >= 0 && step >= -jitter && step <= kLongestStep + pause;
   if (goes_on && track.part != part_ && std::abs(placed - end_) > kWidestSkew &&
       end_ - track.end < kWidestSkew + pause) {
     track.apart += track.placed + step - placed;
@@ -36,8 +38,7 @@ std::int64_t Timeline::place(int track_number, std::int64_t dts, std::int64_t pt
   }
   const bool follows = track.part != part_;
   const bool leaps = step > kLongestStep + pause && placed > end_ + kLongestStep;
-  const bool at_break =
-      follows ? first || std::abs(placed - end_) > kWidestSkew : step < -kMostJitter || leaps;
+  const bool at_break = follows ? first || std::abs(placed - end_) > kWidestSkew : step < -jitter || leaps;
   if (at_break) {
     placed = end_;
     track.apart = 0;
@@ -56,6 +57,14 @@ std::int64_t Timeline::place(int track_number, std::int64_t dts, std::int64_t pt
       track.end, placed + std::clamp<std::int64_t>(unwrap(pts - dts), 0, kLongestStep + pause) + track.step);
   end_ = std::max(end_, track.end);
   return placed - dts;
+}
+
+void Timeline::expect_break(int track, int leader) {
+  const auto is_current = [&](int number) {
+    const auto found = tracks_.find(number);
+    return found != tracks_.end() && found->second.part == part_;
+  };
+  expects_break_ |= !is_current(track) && is_current(leader) && end_ - tracks_[leader].end < kLongestStep;
 }
 
 void Timeline::delay_part(std::int64_t ticks) {

@@ -16,8 +16,13 @@ namespace mixcast {
 class Timeline {
  public:
   // What to add to both stamps of a track's next PES packet, modulo 2^33. `pause` is how long an unbroken
-  // input had nothing for this track, as between slides: a step of that length is no leap.
-  [[nodiscard]] std::int64_t place(int track, std::int64_t dts, std::int64_t pts, std::int64_t pause = 0);
+  // input had nothing for this track, as between slides: a step of that length is no leap. A small step back
+  // is jitter only in an `unbroken` input.
+  [[nodiscard]] std::int64_t place(int track, std::int64_t dts, std::int64_t pts, std::int64_t pause = 0,
+                                   bool unbroken = true);
+  // Before place(): that packet comes just before a break in the `leader`. A track that is new or has been
+  // absent cannot show the break itself.
+  void expect_break(int track, int leader);
 
   // A *part* lasts from one break to the next. For each so far: by how much its later tracks have moved the
   // shift. Packets that were placed before such a move belong that much later.
@@ -40,6 +45,7 @@ class Timeline {
   std::int64_t shift_ = 0;
   std::int64_t end_ = 90'000;  // Of all tracks. It leaves room for one that begins before the first.
   int part_ = 0;
+  bool expects_break_ = true;
 };
 
 }  // namespace mixcast

@@ -20,6 +20,11 @@ bool leaps(std::int64_t from, std::int64_t to) {
   return step < -kTsTicksPerSecond / 4 || step > kTsTicksPerSecond;
 }
 
+bool is_main_video(const UnitQueue::Entry& entry) {
+  const ElementaryStream* video = entry.tables->first(Kind::kVideo);
+  return video != nullptr && video->pid == entry.pid;
+}
+
 }  // namespace
 
 bool UnitQueue::Entry::is_of_main_program() const {
@@ -80,6 +85,7 @@ void UnitQueue::read(const TsPacket& packet) {
   take(reading);
   if (!reading.tables_changed) return;
   tables_ = std::make_shared<ProgramTables>(reader_.tables());
+  for (auto& [each, track] : tracks_) track.unbroken = false;
   for (auto each = early_.begin(); each != early_.end();) {
     const bool has_come = tables_->find(each->first) != nullptr;
     // What has been unlisted for long belongs to an earlier encoder.
@@ -140,22 +146,35 @@ std::optional<UnitQueue::Entry> UnitQueue::poll() {
     UnitEvents events = reader_.flush(entry.pid);
     take(events);
   }
-  if (entry.stream().kind() != Kind::kOther) {
-    if (track.dts && leaps(*track.dts, entry.dts)) mend_strays(*track.dts);
-    const std::int64_t before = track.dts.value_or(entry.dts);
-    if (leaps(before, entry.dts) || leaps(entry.dts, entry.pts)) entry.pause = pause_at_front(track);
-    const std::int64_t step = ticks_between(before, entry.dts);
-    track.lead = std::max(step >= 0 ? track.lead - step : 0, ticks_between(entry.dts, entry.pts));
-    track.dts = entry.dts;
-    if (!entry.unbroken) track.births.clear();
-    track.births.push_back(entry.born);
-    if (track.births.size() > kNeighbors) track.births.pop_front();
-    if (entry.is_of_main_program()) main_dts_ = entry.dts;
-    entry.is_foreign = track.was_foreign = front_is_foreign();
-  }
+  if (entry.stream().kind() != Kind::kOther) judge_front(track);
   Entry polled = std::move(entry);
   entries_.pop_front();
   return polled;
+}
+
+void UnitQueue::judge_front(Track& track) {
+  Entry& entry = entries_.front();
+  if (track.dts && leaps(*track.dts, entry.dts)) mend_strays(*track.dts);
+  if (is_main_video(entry)) main_video_dts_ = entry.dts;
+  entry.precedes_leap = (!track.dts || leaps(*track.dts, entry.dts)) && front_precedes_leap();
+  const std::int64_t before = track.dts.value_or(entry.dts);
+  if (leaps(before, entry.dts) || leaps(entry.dts, entry.pts)) entry.pause = pause_at_front(track);
+  const std::int64_t step = ticks_between(before, entry.dts);
+  track.lead = std::max(step >= 0 ? track.lead - step : 0, ticks_between(entry.dts, entry.pts));
+  track.dts = entry.dts;
+  if (!entry.unbroken) track.births.clear();
+  track.births.push_back(entry.born);
+  if (track.births.size() > kNeighbors) track.births.pop_front();
+  if (entry.is_of_main_program()) main_dts_ = entry.dts;
+  entry.is_foreign = track.was_foreign = front_is_foreign();
+}
+
+bool UnitQueue::front_precedes_leap() const {
+  const auto next = std::ranges::find_if(entries_, is_main_video);
+  if (!main_video_dts_ || next == entries_.end() || !leaps(*main_video_dts_, next->dts)) return false;
+  const std::int64_t dts = entries_.front().dts;
+  return next - entries_.begin() < static_cast<std::ptrdiff_t>(kNeighbors) &&
+         std::abs(ticks_between(dts, next->dts)) < std::abs(ticks_between(dts, *main_video_dts_));
 }
 
 // That track's next units, as far as nothing is missing before them.

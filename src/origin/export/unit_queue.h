@@ -22,6 +22,7 @@ class UnitQueue {
     bool unbroken = false;        // Nothing is known to be missing since its track's unit before.
     bool follows_tables = false;  // No picture has begun since the last tables.
     bool is_foreign = false;      // It is of another program, whose clock is far from the main one's.
+    bool precedes_leap = false;   // It has the timestamps to which the main video is about to leap.
     std::int64_t pause = 0;       // For how many ticks its track may have stood still around it.
 
     [[nodiscard]] const ElementaryStream& stream() const { return *tables->find(pid); }
@@ -63,12 +64,15 @@ class UnitQueue {
   void mend_strays(std::int64_t before);
   [[nodiscard]] std::int64_t pause_at_front(const Track& track);
   [[nodiscard]] bool front_is_foreign() const;
+  [[nodiscard]] bool front_precedes_leap() const;
+  void judge_front(Track& track);
 
   StreamReader reader_;
   std::shared_ptr<const ProgramTables> tables_ = std::make_shared<ProgramTables>();
   std::deque<Entry> entries_;
   std::map<int, Track> tracks_;  // By PID.
   std::optional<std::int64_t> main_dts_;
+  std::optional<std::int64_t> main_video_dts_;
   std::map<int, Segment> early_;  // By PID: packets that wait for a table to list them.
   std::set<int> unlisted_;
   std::vector<EventTime> broken_sound_;
