@@ -52,8 +52,6 @@ TEST(GapJoin, EveryTrackHasAllThatEitherInputGot) {
     const std::array gaps{near(300), keyframe(), near(300), keyframe()};
     const std::array inputs{cuts_of(without(show, gaps[0], gaps[1])),
                             cuts_of(without(show, gaps[2], gaps[3]))};
-    // Inputs with the same pictures get no splice (docs/open-bugs.md).
-    if (inputs[0].size() == inputs[1].size() && gaps[1] == gaps[3]) continue;
     Servers servers;
     servers.act(inputs[0]);
     servers.stand_by(inputs[1]);
@@ -64,6 +62,28 @@ TEST(GapJoin, EveryTrackHasAllThatEitherInputGot) {
     for (const auto& [pid, units] :
          units_by_pid(without(show, std::max(gaps[0], gaps[2]), std::min(gaps[1], gaps[3]))))
       EXPECT_TRUE(got[pid] == units) << "PID " << pid << " has " << got[pid].size() << " of " << units.size();
+  }
+}
+
+// No export has the unpublished pictures between a gap and the next keyframe, since nothing decodes them.
+TEST(GapJoin, TheSoundIsWholeWhereverTheInputsResume) {
+  const Bytes show = ladder("-t 10");
+  Random random{static_cast<std::uint64_t>(setting("SEED", 1))};
+  for (int round = 0; round < setting("ROUNDS", 150); ++round) {
+    const auto near = [&](int count) {
+      return count + static_cast<int>(random.below(round % 2 == 0 ? 80 : 6));
+    };
+    const std::array gaps{near(300), near(420), near(300), near(420)};
+    Servers servers;
+    servers.act(cuts_of(without(show, gaps[0], gaps[1])));
+    servers.stand_by(cuts_of(without(show, gaps[2], gaps[3])));
+    const Servers::Export result = servers.exported(joiner::Stamps::kContinued);
+    SCOPED_TRACE(::testing::PrintToString(gaps));
+    EXPECT_FALSE(result.fails);
+    const auto got = units_by_pid(result.stream)[kSoundPid];
+    const auto sent =
+        units_by_pid(without(show, std::max(gaps[0], gaps[2]), std::min(gaps[1], gaps[3])))[kSoundPid];
+    EXPECT_TRUE(got == sent) << got.size() << " of " << sent.size();
   }
 }
 

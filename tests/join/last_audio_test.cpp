@@ -34,5 +34,25 @@ TEST(LastAudio, ComesFromTheInputWhoseAudioReachesFurthest) {
   }
 }
 
+TEST(LastAudio, IsKeptThoughTheOtherInputHasALaterPicture) {
+  const Bytes stream = encode({.codecs = "-c:v libx264 -bf 0 -c:a aac"});
+  const Duration end = kSeconds * 1s;
+  const std::vector<Cut> less_audio = with_late_audio(stream, end - 1s, end - 400ms);
+  Bytes less_video;
+  for (int pictures = 0; const TsPacket packet : ts_packets(stream)) {
+    pictures += packet.pid() == kVideoPid && packet.starts_unit() ? 1 : 0;
+    if (packet.pid() != kVideoPid || pictures < kSeconds * kGop - 2)
+      std::ranges::copy(packet.bytes(), std::back_inserter(less_video));
+  }
+  for (const bool is_published : {true, false}) {
+    Servers servers;
+    servers.act(is_published ? cuts_of(less_video) : less_audio);
+    servers.stand_by(is_published ? less_audio : cuts_of(less_video));
+    const Servers::Export result = servers.exported();
+    EXPECT_FALSE(result.fails);
+    EXPECT_EQ(differences(essence_of(result.stream, false), essence_of(stream, false)), "") << is_published;
+  }
+}
+
 }  // namespace
 }  // namespace mixcast::testing

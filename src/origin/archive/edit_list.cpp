@@ -18,9 +18,6 @@ using joiner::Spot;
 using joiner::Strip;
 using joiner::Version;
 
-// They last over 2 s, and no muxer holds audio back for so long.
-constexpr std::size_t kPicturesAroundSeam = 128;
-
 bool continues(const Clip& before, const Clip& clip) {
   return before.stretch == clip.stretch && before.segment == clip.segment &&
          before.offset + before.size == clip.offset && !clip.seam;
@@ -101,9 +98,35 @@ class Draft {
     if (picture.lost_packets || may_be_torn(moment)) list_.input_gaps.push_back(best.piece().clip.born);
     const bool goes_on = published_ != nullptr && std::ranges::count(scenes_.strips_in(published_->scene()),
                                                                      &best.take(), &Strip::take) > 0;
+    const bool is_smooth = is_next && moment.goes_on && end_.take == &best.take() &&
+                           picture.lacks_audio == last_->best().picture->lacks_audio;
     copy({&best.take(), picture.begin + (is_next && is_first ? best.take().lead_in : 0)}, picture.end,
          goes_on);
+    if (!is_smooth && last_clip_ != nullptr) add_parallels(moment);
     last_ = &moment;
+  }
+
+  // Its own take is among them, since a seam's cut may have left out some of that.
+  void add_parallels(const Moment& moment) {
+    constexpr std::int64_t kFurthest = 3 * kTsTicksPerSecond;
+    const Strip& own = *moment.best().strip;
+    std::vector<std::pair<const Strip*, const Picture*>> nearest;
+    for (const Strip* strip : scenes_.strips_in(own.scene)) {
+      const std::int64_t dts = moment.time - strip->shift;
+      const Picture& picture =
+          strip->shot[std::min(find_picture(strip->shot, dts).index, strip->shot.size() - 1)];
+      if (strip->proof == own.proof && strip->shot.front().dts - kFurthest <= dts &&
+          dts <= picture.dts + kFurthest)
+        nearest.emplace_back(strip, &picture);
+    }
+    if (std::ranges::all_of(nearest, [&](const auto& each) { return each.first->take == own.take; })) return;
+    for (const auto& [strip, picture] : nearest) {
+      const Spot spot{strip->take, picture->end};
+      const std::size_t before = spot.take->pictures_before(spot.position);
+      last_clip_->parallels.push_back(std::make_shared<Parallel>(Parallel{
+          extract_before(spot), extract_after(spot), own.shift - strip->shift, before <= kPicturesAroundSeam,
+          before + kPicturesAroundSeam >= spot.take->pictures.size()}));
+    }
   }
 
   // Of a moment that no tie connects with the last.

@@ -28,7 +28,10 @@ struct Merits {
     if (comparable && picture().digest == other.picture().digest && !closed && !other.closed && end &&
         other_end && std::abs(*end - *other_end) > 2 * kRounding)
       return *end > *other_end;
-    const bool same = comparable && picture().digest == other.picture().digest &&
+    // A loss may happen to leave as many packets behind a picture as belong there.
+    const bool is_cleaner = (other.picture().lost_packets && !picture().lost_packets) ||
+                            (other.picture().lacks_audio && !picture().lacks_audio);
+    const bool same = comparable && !is_cleaner && picture().digest == other.picture().digest &&
                       picture().audio == other.picture().audio && size() == other.size();
     return !(same && !other.leads_on) && score(comparable) > other.score(comparable);
   }

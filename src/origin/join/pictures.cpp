@@ -51,6 +51,29 @@ Pace pace_of(std::span<const Picture> pictures) {
   return {usual, steps.back(), 4 * steps[(steps.size() - 1) * 3 / 4] <= 5 * usual};
 }
 
+// A datagram that comes late, or twice, steps back in time for a few pictures. Those count as damage to the
+// picture before, so that the shot goes on, and another take can stand in.
+void absorb_strays(std::vector<Picture>& pictures) {
+  constexpr std::ptrdiff_t kMostStrays = 16;
+  const auto is_flawed = [](const Picture& each) { return each.damaged || each.lost_packets; };
+  auto kept = pictures.begin();
+  for (auto next = kept; next != pictures.end(); ++kept) {
+    *kept = *next++;
+    const auto limit = next + std::min(kMostStrays, pictures.end() - next);
+    const auto later = std::find_if(next, limit, [&](const Picture& each) {
+      return each.dts > kept->dts || each.dts < kept->dts - kLongestFrame || each.realigned ||
+             each.reconnects;
+    });
+    if (later == next || later == limit || later->dts <= kept->dts || later->born - kept->born > 1s ||
+        !is_flawed(*kept) || std::none_of(next, later, is_flawed))
+      continue;
+    kept->end = later[-1].end;
+    kept->damaged = kept->lost_packets = kept->lacks_audio = true;
+    next = later;
+  }
+  pictures.erase(kept, pictures.end());
+}
+
 }  // namespace
 
 void PictureIndex::add(ByteView media, Duration born) {
@@ -100,6 +123,7 @@ std::vector<Picture> PictureIndex::pictures() const {
   for (const AccessUnit& unit : StreamReader{reader_}.flush()) {
     if (unit.pid == reader_.video_pid()) finish(all, unit);
   }
+  if (!remuxed_) absorb_strays(all);
   for (const auto& [pid, track] : others_) {
     if (all.empty() || !track.next_dts) continue;
     Picture& last = all.back();

@@ -27,8 +27,14 @@ void Stitcher::cut_tracks(Surroundings old_input, Surroundings new_input, std::i
   const std::int64_t old_shift = shift_;
   shift_ -= offset;
   holes_.note_seam(held_.back().born);
-  const std::set<int> pids = side_tracks(new_input);
-  const std::set<int> old_pids = side_tracks(old_input);
+  std::set<int> pids = side_tracks(new_input);
+  std::set<int> old_pids = side_tracks(old_input);
+  const std::set<int> coming = audio_pids(new_input.after);
+  const auto has_ended = [&](int pid) {
+    return tables_.complete() && tables_.find(pid) == nullptr && !coming.contains(pid);
+  };
+  std::erase_if(pids, has_ended);
+  std::erase_if(old_pids, has_ended);
   // Tracks are matched by their PIDs.
   if (!std::ranges::includes(pids, old_pids) && !std::ranges::includes(old_pids, pids))
     unproved_.insert(held_.back().born);
@@ -76,7 +82,7 @@ Result<> Stitcher::add(const Clip& clip, Segment content) {
   if (const auto& seam = clip.seam)
     cut_tracks({read(seam->old_before), read(seam->old_after)},
                {read(seam->new_before), read(seam->new_after)}, seam->offset);
-  Held& held = held_.emplace_back(Held{std::move(content)});
+  Held& held = held_.emplace_back(Held{std::move(content), {}, shift_, clip.parallels});
   Bytes media = std::exchange(held.media, {});
   held.media.reserve(media.size());
   for (const TsPacket packet : ts_packets(media)) {
@@ -103,10 +109,14 @@ Result<> Stitcher::pass_on(std::size_t most_held) {
     Held& clip = held_.front();
     const Duration age = held_.back().born - clip.born;
     if (most_held > 0 && held_.size() < kMostHeldClips && age <= kLongestKeyframeInterval + 1s) break;
-    clip.size = clip.media.size();
-    for (auto shift = clip.shifts.begin(); const TsPacket packet : ts_packets(clip.media))
-      holes_.add(packet, *shift++, clip.born);
-    if (auto visited = visit_(clip); !visited) return visited;
+    patcher_.add(std::move(clip));
+  }
+  if (most_held == 0) patcher_.finish();
+  while (auto clip = patcher_.poll()) {
+    clip->size = clip->media.size();
+    for (auto shift = clip->shifts.begin(); const TsPacket packet : ts_packets(clip->media))
+      holes_.add(packet, *shift++, clip->born);
+    if (auto visited = visit_(*clip); !visited) return visited;
   }
   return {};
 }

@@ -10,6 +10,7 @@
 #include "origin/join/audio_cut.h"
 #include "origin/join/clip.h"
 #include "origin/join/hole_finder.h"
+#include "origin/join/patcher.h"
 
 namespace mixcast::joiner {
 
@@ -20,7 +21,8 @@ enum class Stamps {
 };
 
 // Passes on the clips of an edit list, and gives each audio track, and each further rung of a ladder, its own
-// cut at the seams (audio_cut.h). The stream of one muxer passes as it is.
+// cut at the seams (audio_cut.h), and what only another take has of it (patcher.h). The stream of one muxer
+// passes as it is.
 class Stitcher {
  public:
   // It yields nothing for a clip that cannot be read. That is a loss like any other, which no cut relies on.
@@ -40,10 +42,7 @@ class Stitcher {
   [[nodiscard]] const std::set<EventTime>& losses() const { return losses_; }
 
  private:
-  struct Held : Segment {
-    std::vector<std::int64_t>
-        shifts;  // For each packet: what its timestamps lack to go on from the first input's.
-  };
+  using Held = StitchedClip;
 
   [[nodiscard]] Bytes read(std::span<const Clip> clips) const;
   void cut_tracks(Surroundings old_input, Surroundings new_input, std::int64_t offset);
@@ -60,6 +59,7 @@ class Stitcher {
   ProgramTables tables_;
   std::map<int, SectionReader> cues_;  // By PID.
   std::deque<Held> held_;
+  Patcher patcher_{std::bind_front(&Stitcher::read, this)};
   HoleFinder holes_;
   // By PID: how many packets of this input are out. While that is negative, they are left out.
   std::map<int, std::int64_t> written_;
