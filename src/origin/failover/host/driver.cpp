@@ -1,5 +1,7 @@
 #include "origin/failover/host/driver.h"
 
+#include <fstream>
+
 #include "base/crypto/hex.h"
 #include "platform/net/socket_address.h"
 
@@ -10,16 +12,8 @@ constexpr Duration kInspectionPeriod = 250ms;
 // A standby that gets no copies, as before the show, finds out about its disk by itself.
 constexpr Duration kProbePeriod = 1s;
 constexpr Duration kHungDisk = 2s;
-
-// A record that no partner has written counts as none, as if etcd had been wiped.
-Result<Record> record_in(const Key& key, const Etcd::Entry& entry) {
-  if (entry.revision == 0) return Record{};
-  return parse_record(entry.value).map([&](Record record) {
-    if (!without_tag(key, entry.value)) record = {};
-    record.revision = entry.revision;
-    return record;
-  });
-}
+// Its presence says that this server has seen a record with the partners' tag.
+constexpr const char* kTagMarker = "etcd-is-tagged";
 
 }  // namespace
 
@@ -59,6 +53,8 @@ Driver::Driver(Etcd etcd, const EventKey& key, const Path& data, const Retention
     : etcd_(std::move(etcd)),
       etcd_key_("/mixcast/" + to_hex(key.channel)),
       record_key_(partner_key(key, "record")),
+      tag_marker_(data / kTagMarker),
+      wants_tag_(access(tag_marker_.c_str(), F_OK) == 0),
       library_(data, retention, mailbox_) {}
 
 void Driver::deliver(Instant now, Member& member) {
@@ -105,13 +101,26 @@ void Driver::dispatch(Instant now, Member& member) {
   while (auto output = member.poll(now)) std::visit(route, *output);
 }
 
+// A record that no partner has written counts as none, as if etcd had been wiped. Earlier versions wrote no
+// tag, and their record may be all that shows this disk to be behind. So it counts until the first tag.
+Result<Record> Driver::record_in(const Etcd::Entry& entry) {
+  if (entry.revision == 0) return Record{};
+  const bool has_tag = without_tag(record_key_, entry.value).has_value();
+  if (has_tag && !std::exchange(wants_tag_, true)) std::ofstream{tag_marker_}.close();
+  return parse_record(entry.value).map([&](Record record) {
+    if (wants_tag_ && !has_tag) record = {};
+    record.revision = entry.revision;
+    return record;
+  });
+}
+
 void Driver::carry_out(const EtcdCall& call) {
   etcd_worker_.post([this, swap = call.swap](const std::stop_token& stop) {
     if (stop.stop_requested()) return;
     const auto entry =
         etcd_.compare_and_swap(etcd_key_, {with_tag(record_key_, to_text(swap)), swap.revision}, etcd_value_);
     if (entry) etcd_value_ = entry->value;
-    mailbox_.put(EtcdAnswer{entry.and_then(std::bind_front(record_in, record_key_))});
+    mailbox_.put(EtcdAnswer{entry.and_then(std::bind_front(&Driver::record_in, this))});
   });
 }
 

@@ -40,13 +40,16 @@ class Driver {
  private:
   Driver(Etcd etcd, const EventKey& key, const Path& data, const Retention& retention);
 
+  Result<Record> record_in(const Etcd::Entry& entry);
   void carry_out(const EtcdCall& call);
 
   Mailbox mailbox_;
   Etcd etcd_;
   std::string etcd_key_;
   Key record_key_;
-  std::string etcd_value_;  // The worker's own: EtcdCall::seen, as whichever version has written it.
+  Path tag_marker_;
+  bool wants_tag_;          // The worker's own, as is the next.
+  std::string etcd_value_;  // EtcdCall::seen, as whichever version has written it.
   Worker etcd_worker_;
   Library library_;
   std::optional<Links> links_;
