@@ -9,14 +9,15 @@ namespace {
 
 constexpr int kStuffingPid = 0x1fff;
 
-// Programs often have a copy each of the same sound.
-bool has_its_like(const ProgramMap& program, const ElementaryStream& track) {
+// Programs often have a copy each of the same sound. But two tracks of one program, its `own`, differ.
+bool has_its_like(const ProgramMap& listed, const ElementaryStream& track, const ProgramMap& own) {
   const bool is_audio = track.kind() == ElementaryStream::Kind::kAudio;
-  return std::ranges::any_of(program.streams, [&](const ElementaryStream& each) {
+  return std::ranges::any_of(listed.streams, [&](const ElementaryStream& each) {
     const bool is_alike = is_audio ? each.kind() == track.kind() &&
                                          (track.language().empty() || each.language() == track.language())
                                    : each.type == track.type && each.descriptors == track.descriptors;
-    return each.pid == track.pid || is_alike;
+    return each.pid == track.pid ||
+           (is_alike && std::ranges::count(own.streams, each.pid, &ElementaryStream::pid) == 0);
   });
 }
 
@@ -73,7 +74,7 @@ void RungFilter::follow_tables() {
   std::erase_if(alone.streams, is_lower);
   for (const ProgramMap& program : tables_.programs()) {
     for (const ElementaryStream& track : program.streams) {
-      if (track.kind() != ElementaryStream::Kind::kVideo && !has_its_like(alone, track))
+      if (track.kind() != ElementaryStream::Kind::kVideo && !has_its_like(alone, track, program))
         alone.streams.push_back(track);
     }
   }

@@ -23,10 +23,17 @@ async function exportTo(show, file, ...flags) {
   return `${await program.exited} ${program.err}`;
 }
 
-async function timesOf(show, file, stream, field = "pts_time") {
-  const probe = show.run("ffprobe", ["-v", "error", "-select_streams", stream, "-show_entries", `packet=${field}`, "-of", "json", file]);
+async function timesOf(show, file, stream) {
+  const probe = show.run("ffprobe", ["-v", "error", "-select_streams", stream, "-show_entries", "packet=pts_time", "-of", "json", file]);
   await probe.exited;
-  return JSON.parse(probe.out).packets.map((packet) => Number(packet[field])).sort((a, b) => a - b);
+  return JSON.parse(probe.out).packets.map((packet) => Number(packet.pts_time)).sort((a, b) => a - b);
+}
+
+// The size and the hash of each.
+async function soundFramesOf(show, file) {
+  const list = show.run("ffmpeg", ["-v", "error", "-i", file, "-map", "0:a", "-c", "copy", "-bsf:a", "aac_adtstoasc", "-f", "framemd5", "-"]);
+  assert.equal(await list.exited, 0);
+  return list.out.match(/^0,.*/gm).map((line) => line.split(/, */).slice(4, 6).join());
 }
 
 const filesOf = (show) => readdirSync(show.folder).filter((name) => !/^(data|\d\.ts)$/.test(name));
@@ -40,10 +47,12 @@ test("a mute start, then sound, then a backup encoder with other PIDs", () =>
       const all = await show.decode(file);
       assert.equal(all.video.length, 18 * 30);
       assert.deepEqual(all.video.slice(12 * 30), [...second.video, ...third.video]);
-      // A silent frame has 4 bytes. With those, the sound lasts as long as its timestamps say.
-      const sizes = await timesOf(show, file, "a", "size");
-      assert.equal(all.audio.length, sizes.length);
-      assert.equal(sizes.filter((size) => size > 4).length, (await Promise.all(["1.ts", "2.ts"].map((clip) => timesOf(show, clip, "a", "size")))).flat().filter((size) => size > 4 + 7).length);
+      // Silent frames of 4 bytes lie between the encoders, so that the sound lasts as long as its timestamps say.
+      const [frames, before, after] = await Promise.all([file, "1.ts", "2.ts"].map((each) => soundFramesOf(show, each)));
+      const silence = frames.slice(before.length, -after.length);
+      assert.deepEqual(frames, [...before, ...silence, ...after]);
+      assert.ok(silence.length <= 3 && silence.every((frame) => frame.startsWith("4,")), `between them: ${silence}`);
+      assert.equal(all.audio.length, second.audio.length + silence.length + third.audio.length);
       const [picture, sound] = [await timesOf(show, file, "v"), await timesOf(show, file, "a")];
       assert.ok(picture.at(-1) < 18.6, `the picture ends at ${picture.at(-1)} s`);
       assert.ok(Math.abs(sound[0] - picture[12 * 30]) < 0.05, `sound at ${sound[0]} s, its picture at ${picture[12 * 30]} s`);

@@ -6,102 +6,12 @@
 #include "media/table_writer.h"
 #include "origin/export/gap_filler.h"
 #include "origin/past/site_export.h"
-#include "tests/join/studio.h"
+#include "tests/recording/encoders.h"
 
-namespace mixcast::testing {
+namespace mixcast::testing::encoders {
 namespace {
 
 using ::testing::HasSubstr;
-using Frames = std::vector<Bytes>;
-using Tracks = std::map<std::string, Frames>;  // By height or language.
-
-constexpr std::size_t kLargestSilentFrame = 13;
-
-// Three seconds. Each height has a program, and each program has all languages.
-Bytes encoder(const std::vector<int>& heights, const std::vector<std::string>& languages,
-              std::string flags = "") {
-  std::string maps;
-  std::string sound;
-  for (std::size_t i = 0; i < heights.size(); ++i)
-    maps += fmt::format(" -map 0 -s:v:{} 64x{}", i, heights[i]);
-  for (std::size_t i = 0; i < languages.size(); ++i) {
-    maps += fmt::format(" -map 1 -b:a:{0} {1}k -metadata:s:a:{0} language={2}", i,
-                        languages[i][0] / 3 + i * 9, languages[i]);
-    sound += fmt::format(":st={}", heights.size() + i);
-  }
-  for (std::size_t i = 0; i < heights.size(); ++i) flags += fmt::format(" -program st={}{}", i, sound);
-  return filter(
-      fmt::format("ffmpeg -v error -nostdin -f lavfi -i {} -f lavfi -i {} {} -t 3 -threads 1 -c:v libx264 "
-                  "-preset veryfast -g 25 -sc_threshold 0 -c:a aac {} {} -f mpegts -",
-                  kMoving, kNoise, maps, kPrompt, flags));
-}
-
-void add_frames(Tracks& tracks, ByteView stream) {
-  StreamReader reader;
-  const auto add = [&](AccessUnit& unit) {
-    const ElementaryStream& track = *reader.tables().find(unit.pid);
-    if (track.kind() == ElementaryStream::Kind::kVideo) {
-      tracks[fmt::format("{}p", reader.parameter_sets(unit.pid)->format()->height)].push_back(unit.bytes);
-    } else if (unit.bytes.size() > kLargestSilentFrame) {
-      tracks[track.language()].push_back(unit.bytes);
-    }
-  };
-  for (const TsPacket packet : ts_packets(stream)) std::ranges::for_each(reader.add(packet).finished, add);
-  for (AccessUnit& unit : reader.flush()) add(unit);
-}
-
-Tracks frames_of(ByteView stream) {
-  Tracks tracks;
-  add_frames(tracks, stream);
-  return tracks;
-}
-
-Frames pictures_of(ByteView file) {
-  Frames pictures;
-  for (AccessUnit& unit : read_units(file)) {
-    if (unit.pid == kVideoPid) pictures.push_back(std::move(unit.bytes));
-  }
-  return pictures;
-}
-
-// `edit` gets each packet of that PID with the count of its PES packet, and returns whether it stays.
-Bytes edited(ByteView stream, int pid, const std::function<bool(int, ByteSpan)>& edit) {
-  Bytes rest;
-  for (int count = -1; const TsPacket packet : ts_packets(stream)) {
-    rest.insert(rest.end(), packet.bytes().begin(), packet.bytes().end());
-    if (packet.pid() != pid) continue;
-    count += packet.starts_unit() ? 1 : 0;
-    if (!edit(count, ByteSpan{rest}.last(kTsPacketBytes))) rest.resize(rest.size() - kTsPacketBytes);
-  }
-  return rest;
-}
-
-Bytes without(ByteView stream, int pid, int from, int to) {
-  return edited(stream, pid, [&](int count, ByteSpan /*packet*/) { return count < from || count >= to; });
-}
-
-// One connection after the other, 4 s apart.
-StreamPlayer event_of(const std::vector<Bytes>& connections) {
-  return [=](const SegmentVisitor& visit) {
-    Result<> played;
-    for (int id = 0; id < std::ssize(connections) && played; ++id)
-      played = visit({.id = id, .born = kShowBegins + id * 4s, .keyframe = true, .media = connections[id]});
-    return played;
-  };
-}
-
-struct Exported {
-  Bytes file;
-  Result<Omissions> outcome;
-
-  explicit Exported(const StreamPlayer& play, const Remux::Order& order = {}) {
-    const auto write = [&](ByteView bytes) {
-      file.insert(file.end(), bytes.begin(), bytes.end());
-      return Result<>{};
-    };
-    outcome = export_stream(play, write, order);
-  }
-};
 
 // When each picture is shown, from the first.
 std::vector<std::int64_t> times_of(ByteView file) {
@@ -155,6 +65,7 @@ struct DrawnEvent {
   Frames highest;
   bool has_ladder = false;
   bool top_has_hole = false;
+  std::map<std::string, std::size_t> late;  // By rung: the pictures that a connection had before it began.
 
   DrawnEvent(Random random, std::span<const Bytes> encoders) {
     for (auto left = 1 + random.below(4); left > 0; --left) {
@@ -167,7 +78,10 @@ struct DrawnEvent {
       std::erase_if(rungs, [](const auto& track) { return !track.first.ends_with('p'); });
       std::ranges::copy(rungs.rbegin()->second, std::back_inserter(highest));
       has_ladder |= rungs.size() > 1;
-      top_has_hole |= rungs.rbegin()->second.size() < 75;
+      top_has_hole |= rungs.rbegin()->second.size() < 75 && from > 0;
+      if (from > 0) continue;
+      for (const auto& [name, pictures] : rungs) late[name] += 75 - pictures.size();
+      late[""] += 75 - rungs.rbegin()->second.size();
     }
   }
 };
@@ -179,7 +93,7 @@ void expect_rung(DrawnEvent& event, const std::string& rung) {
   const Exported got{event_of(event.connections), {.rung = rung}};
   ASSERT_EQ(got.outcome.has_value(), rung.empty() || (event.has_ladder && !own.empty()));
   if (!got.outcome) return;
-  EXPECT_EQ(got.outcome->empty(), own.size() == moments);
+  EXPECT_EQ(got.outcome->empty(), own.size() + event.late[rung] == moments);
   const Frames pictures = pictures_of(got.file);
   // Where the highest rung has a hole, a lower one's pictures lie among its own.
   auto next = own.begin();
@@ -300,4 +214,4 @@ TEST(ChangingEvent, AnArchiveThatChangesBetweenTwoReadingsFailsTheExport) {
 }
 
 }  // namespace
-}  // namespace mixcast::testing
+}  // namespace mixcast::testing::encoders

@@ -58,5 +58,13 @@ TEST_F(StoredTakes, WhatNoLogHasIsAHole) {
   EXPECT_THAT(takes[1].holes(), ::testing::ElementsAre(::testing::HasSubstr("bytes are missing")));
 }
 
+TEST_F(StoredTakes, ACopyThatLacksItsLastChunkHasAHoleInThatTakeAlone) {
+  record(140);
+  ASSERT_TRUE(write_note(folder, NoteKind::kEnd, last + 50));
+  const std::vector<StoredTake> takes = StoredTake::list(folder);
+  EXPECT_THAT(takes.at(0).holes(), ::testing::IsEmpty());
+  EXPECT_THAT(takes.at(1).holes(), ::testing::ElementsAre(::testing::HasSubstr("its end may be missing")));
+}
+
 }  // namespace
 }  // namespace mixcast::testing

@@ -60,6 +60,20 @@ struct Complaints {
   }
 };
 
+// A line of FFmpeg's format "framecrc".
+struct ListedPacket {
+  std::size_t track = 0;
+  std::int64_t pts = 0;
+  bool is_hidden = false;  // By the file's edit list.
+
+  explicit ListedPacket(const std::string& line)
+      : is_hidden(line.find("F=0x4") != std::string::npos || line.find("F=0x5") != std::string::npos) {
+    char comma = 0;
+    std::int64_t dts = 0;
+    std::istringstream{line} >> track >> comma >> dts >> comma >> pts;
+  }
+};
+
 // Why the track cannot be copied into that file as it is.
 std::optional<std::string> why_encoded_anew(const Track& track, const Path& file) {
   if (track.aac_formats.size() > 1) return "the sound changes its sampling rate or channels";
@@ -182,10 +196,15 @@ class Export {
       std::ranges::copy(encode_anew(track, input), std::back_inserter(outputs));
     }
     // With its index first, the file plays from a web host before all of it has come.
+    if (file_.extension() != ".mkv") outputs.insert(outputs.end(), {"-movflags", "+faststart"});
     // Its last picture needs a duration, or else the edit list hides it.
-    if (file_.extension() != ".mkv")
-      outputs.insert(outputs.end(), {"-movflags", "+faststart", "-bsf:v",
-                                     R"(setts=pts=PTS:dts=DTS:duration=max(DURATION\,3000))"});
+    for (std::size_t index = 0; file_.extension() != ".mkv" && index < remux_.tracks().size(); ++index) {
+      const Track& track = remux_.tracks()[index];
+      if (!track.is_video()) continue;
+      outputs.push_back(fmt::format("-bsf:{}", index));
+      outputs.push_back(
+          fmt::format(R"(setts=pts=PTS:dts=DTS:duration=max(DURATION\,{}))", track.shortest_picture));
+    }
     inputs.insert(inputs.end(), outputs.begin(), outputs.end());
     inputs.push_back("file:" + draft.string());
     return inputs;
@@ -202,11 +221,13 @@ class Export {
     if (!ffmpeg || !ffmpeg->wait().ok()) return fail("FFmpeg could not read back {}", file_.string());
     std::map<std::size_t, std::int64_t> packets;
     std::ifstream lines{path_of(*list)};
+    std::optional<std::int64_t> opening;
     for (std::string line; std::getline(lines, line);) {
-      const bool is_hidden =
-          line.find("F=0x4") != std::string::npos || line.find("F=0x5") != std::string::npos;
-      if (!line.starts_with('#') && !(is_hidden && line.starts_with("0,")))
-        ++packets[std::strtoul(line.c_str(), nullptr, 10)];
+      if (line.starts_with('#')) continue;
+      const ListedPacket packet{line};
+      if (packet.track == 0) opening = opening.value_or(packet.pts);
+      // An open GOP has pictures that are shown before its keyframe. At a cut, nothing can decode those.
+      if (packet.track != 0 || !packet.is_hidden || packet.pts < opening) ++packets[packet.track];
     }
     for (std::size_t index = 0; index < remux_.tracks().size(); ++index) {
       const Track& track = remux_.tracks()[index];
@@ -234,7 +255,7 @@ Result<Remux> plan_export(const StreamPlayer& play, const Path& target, const Re
   if (!remux->tracks().front().is_video())
     return fail("there is no video to export; that rung goes only to stdout");
   for (const Track& track : remux->tracks()) {
-    if (track.codec_change)
+    if (track.codec_change && !order.follows_codecs)
       return fail("{}, and {} cannot hold both. Export each part with --event, or --from and --to",
                   *track.codec_change, target.string());
   }

@@ -14,7 +14,7 @@ GapFiller::GapFiller(const Remux& remux, Ends ends, Remux::Visitor visit)
     : remux_(remux), ends_(ends), visit_(std::move(visit)) {
   for (std::size_t index = 0; index < remux.tracks().size(); ++index) {
     const Remux::Track& track = remux.tracks()[index];
-    if (track.is_audio()) sounds_[index].silence = silence_like(track.stream, track.first_unit);
+    if (track.is_audio()) sounds_[index] = {track.stream, silence_like(track.stream, track.first_unit)};
   }
 }
 
@@ -46,6 +46,8 @@ Result<> GapFiller::follow_picture(const Remux::Unit& picture) {
 
 Result<> GapFiller::fill_before(const Remux::Unit& unit, Sound& sound) {
   const std::int64_t time = unit.dts + unit.shift;
+  if (sound.stream != unit.stream()) sound.silence.reset();
+  sound.stream = unit.stream();
   if (auto silence = silence_like(unit.stream(), unit.bytes)) sound.silence = std::move(silence);
   if (sound.last && sound.silence) {
     const std::int64_t frame = sound.silence->ticks;
@@ -70,7 +72,7 @@ Result<> GapFiller::fill_before(const Remux::Unit& unit, Sound& sound) {
 
 Result<> GapFiller::write_silence(std::size_t track, std::int64_t time) {
   Sound& sound = sounds_[track];
-  Remux::Unit unit{.track = track, .shift = time};
+  Remux::Unit unit{.track = track, .shift = time, .silence_of = sound.stream};
   unit.bytes = sound.silence->frame;
   sound.last = time;
   sound.end = time + sound.silence->ticks;

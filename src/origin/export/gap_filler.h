@@ -20,6 +20,7 @@ class GapFiller {
 
  private:
   struct Sound {
+    ElementaryStream stream;
     std::optional<Silence> silence;
     std::int64_t units = 0;
     std::optional<std::int64_t> last;  // When the latest frame begins, on the timeline.

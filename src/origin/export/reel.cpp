@@ -44,6 +44,16 @@ Duration length_of(std::span<const Shown> shown, std::int64_t end, std::int64_t 
   return Duration{1s} * ticks / kTsTicksPerSecond;
 }
 
+// Any encoder may begin one rung later than the others. This is how long those ran in the same part before
+// that rung's picture `next`, if it is its first there.
+Duration late_start(std::span<const Shown> own, std::ptrdiff_t next, std::span<const Shown> others,
+                    std::int64_t step) {
+  if (next == std::ssize(own)) return {};
+  const auto shares_part = [&](const Shown& each) { return each.group->part == own[next].group->part; };
+  if (next > 0 && shares_part(own[next - 1])) return {};
+  return length_of({std::ranges::find_if(others, shares_part), others.end()}, own[next].time, step);
+}
+
 }  // namespace
 
 Reel::Reel(std::span<const PictureGroup> groups, const Lineups& lineups,
@@ -88,19 +98,28 @@ std::vector<Reel::Lack> Reel::lacks() const {
     const Duration frame = Duration{1s} * steps[next] / kTsTicksPerSecond;
     const Duration allowed =
         !at_edge ? kFewFrames : std::max(frame, lineup.is_transcoded ? kTranscodersStart : kFewFrames);
-    lacks.push_back({shown[0].group->born, length, length > allowed});
+    const Duration delay = late_start(own, next, shown, steps[next]);
+    const bool is_hole = length - delay > allowed || delay > std::max(allowed, kTranscodersStart);
+    lacks.push_back({shown[0].group->born, length, is_hole, shown.front().time, shown.back().time});
   }
   return lacks;
 }
 
-void Reel::add_stand_ins(std::size_t place) {
+void Reel::add_stand_ins(std::size_t place, Where where) {
+  std::vector<Lack> holes = lacks();
+  std::erase_if(holes, [](const Lack& each) { return !each.is_hole; });
+  const auto is_wanted = [&](const PictureGroup& group) {
+    return where == Where::kEverywhere || std::ranges::any_of(holes, [&](const Lack& hole) {
+             return hole.first <= group.times.back() && group.times.front() <= hole.last;
+           });
+  };
   std::multimap<std::size_t, std::size_t> by_preference;
   for (std::size_t group = 0; group < groups_.size(); ++group) {
     if (const auto other = lineups_.roles[group].place; other && !chosen_.contains(group))
       by_preference.emplace(*other >= place ? *other : SIZE_MAX - *other, group);
   }
   for (const auto& [preference, group] : by_preference) {
-    if (decodes(group) && has_room_for(group)) chosen_.insert(group);
+    if (is_wanted(groups_[group]) && decodes(group) && has_room_for(group)) chosen_.insert(group);
   }
 }
 

@@ -11,8 +11,11 @@ class Reel {
   struct Lack {
     EventTime from;
     Duration length{};
-    bool is_hole = false;  // It is more than a few frames, or than a transcoder takes to start and stop.
+    bool is_hole = false;    // It is more than a few frames, or than an encoder takes to start.
+    std::int64_t first = 0;  // Of the pictures that it lacks, on the timeline.
+    std::int64_t last = 0;
   };
+  enum class Where { kInHoles, kEverywhere };
 
   Reel(std::span<const PictureGroup> groups, const Lineups& lineups,
        const std::function<bool(const Lineups::Role&)>& is_own);
@@ -20,7 +23,7 @@ class Reel {
   // Of its own pictures, by their timestamps.
   [[nodiscard]] std::vector<Lack> lacks() const;
   // Where it has no video, the next lower rung than that place stands in, or else the next higher.
-  void add_stand_ins(std::size_t place);
+  void add_stand_ins(std::size_t place, Where where);
 
   [[nodiscard]] const std::set<std::size_t>& chosen() const { return chosen_; }
 

@@ -1,8 +1,34 @@
 #include "origin/export/remux.h"
 
+#include <boost/icl/interval_set.hpp>
+
 #include "origin/export/excerpt.h"
 
 namespace mixcast {
+namespace {
+
+// An MP4's edit list counts whole milliseconds.
+constexpr std::int64_t kShortestPicture = kTsTicksPerSecond / 500;
+
+using Times = boost::icl::interval_set<std::int64_t>;
+
+Times times_of_sound(const Splitter::Track& track) {
+  Times times;
+  for (const auto& [count, onset] : track.onsets)
+    times.add(Times::interval_type::right_open(onset.time, onset.time + onset.length));
+  return times;
+}
+
+// Two encoders do not begin and end with the same frame, so what is under a second does not count.
+Duration lack_of(const Times& own, const Times& all) {
+  std::int64_t ticks = 0;
+  for (const auto& lack : all - own) {
+    if (const std::int64_t length = lack.upper() - lack.lower(); length >= kTsTicksPerSecond) ticks += length;
+  }
+  return Duration{1s} * ticks / kTsTicksPerSecond;
+}
+
+}  // namespace
 
 Result<Remux> Remux::plan(StreamPlayer play, const Order& order) {
   Remux remux{std::move(play)};
@@ -65,7 +91,8 @@ Result<> Remux::choose_rungs(const Lineups& lineups, const Order& order) {
     // With every rung, no stored picture is left out, and another rung plays in each gap.
     name_lacks(reel, course.name, !takes_all);
     if (reel.chosen().empty() && takes_all) continue;
-    if (order.rung.empty()) reel.add_stand_ins(tracks_.size());
+    if (order.rung.empty())
+      reel.add_stand_ins(tracks_.size(), takes_all ? Reel::Where::kEverywhere : Reel::Where::kInHoles);
     add_video(reel, course.name);
   }
   return {};
@@ -91,6 +118,9 @@ void Remux::add_video(const Reel& reel, const std::string& rung) {
       track.codec_change = name_codec_change(track.stream, stream, group.born);
     track.units += std::ssize(group.times);
     track.stamped += group.stamped;
+    for (std::size_t i = 1; i < group.times.size(); ++i)
+      track.shortest_picture =
+          std::clamp(group.times[i] - group.times[i - 1], kShortestPicture, track.shortest_picture);
     tracks_of_group_.emplace(index, tracks_.size());
   }
   if (track.units > 0) tracks_.push_back(std::move(track));
@@ -129,11 +159,46 @@ void Remux::name_other_videos(const Lineups& lineups) {
   }
 }
 
+// It is the most complete one, and among those the named rung's own.
+std::size_t Remux::choose_copy(std::size_t original, const Order& order) {
+  const std::vector<Splitter::Track>& tracks = survey_.tracks();
+  std::vector<std::size_t> copies;
+  Times all;
+  for (std::size_t index = original; index < tracks.size(); ++index) {
+    if (tracks[index].original.value_or(index) != original) continue;
+    copies.push_back(index);
+    all += times_of_sound(tracks[index]);
+  }
+  std::optional<int> video;
+  if (!order.rung.empty() && !tracks_of_group_.empty()) {
+    const PictureGroup& group = survey_.groups()[tracks_of_group_.begin()->first];
+    video = group.tables->videos()[group.video].pid;
+  }
+  const auto lack = [&](std::size_t index) { return lack_of(times_of_sound(tracks[index]), all); };
+  const std::size_t chosen = std::ranges::min(copies, {}, [&](std::size_t index) {
+    return std::tuple{lack(index), tracks[index].units == 0, !video || tracks[index].video_pid != video};
+  });
+  if (lack(chosen) > 0s)
+    holes_.push_back(fmt::format("the sound on PID {} lacks {:.2f} s that another program has",
+                                 tracks[chosen].stream.pid, to_seconds(lack(chosen))));
+  for (const std::size_t index : copies) {
+    if (index != chosen && tracks[index].units > 0)
+      passed_over_.insert(fmt::format("another program's track on PID {}", tracks[index].stream.pid));
+  }
+  return chosen;
+}
+
 void Remux::choose_sound_and_data(const Lineups& lineups, const Order& order) {
   for (std::size_t index = 0; index < survey_.tracks().size(); ++index) {
     const Track track{survey_.tracks()[index], "", survey_.tracks()[index].units};
-    if ((track.is_audio() && track.units == 0) || (!track.of_main_program && !lineups.has_ladder())) continue;
-    if (track.is_audio() || order.keeps_data) {
+    if (track.original || (!track.of_main_program && !lineups.has_ladder())) continue;
+    if (track.is_audio()) {
+      const std::size_t chosen = lineups.has_ladder() ? choose_copy(index, order) : index;
+      const Splitter::Track& sound = survey_.tracks()[chosen];
+      if (sound.units == 0) continue;
+      tracks_of_surveyed_.emplace(chosen, tracks_.size());
+      tracks_.push_back({sound, "", sound.units});
+    } else if (order.keeps_data) {
       tracks_of_surveyed_.emplace(index, tracks_.size());
       tracks_.push_back(track);
     } else if (track.stream.is_known()) {

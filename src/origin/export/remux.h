@@ -14,15 +14,17 @@ using StreamPlayer = std::function<Result<>(const SegmentVisitor&)>;
 class Remux {
  public:
   struct Order {
-    std::string rung;         // As follow_rung() takes it, or the name of the rung without video.
-    bool every_rung = false;  // Unless one is named.
-    bool keeps_data = false;  // Only MPEG-TS can hold SCTE-35, timed ID3 and the like.
+    std::string rung;             // As follow_rung() takes it, or the name of the rung without video.
+    bool every_rung = false;      // Unless one is named.
+    bool keeps_data = false;      // Only MPEG-TS can hold SCTE-35, timed ID3 and the like.
+    bool follows_codecs = false;  // A site can change them, and a file cannot.
     RungNamer namer;
   };
   // Those with video come first.
   struct Track : Splitter::Track {
     std::string rung;
     std::int64_t stamped = 0;  // A muxer makes at least so many packets of its units.
+    std::int64_t shortest_picture = kTsTicksPerSecond / 30;
 
     [[nodiscard]] bool is_video() const { return stream.kind() == ElementaryStream::Kind::kVideo; }
     [[nodiscard]] bool is_audio() const { return stream.kind() == ElementaryStream::Kind::kAudio; }
@@ -50,6 +52,7 @@ class Remux {
   Result<> choose_rungs(const Lineups& lineups, const Order& order);
   void choose_cameras(const Lineups& lineups);
   void choose_sound_and_data(const Lineups& lineups, const Order& order);
+  [[nodiscard]] std::size_t choose_copy(std::size_t original, const Order& order);
   void add_video(const Reel& reel, const std::string& rung);
   void name_lacks(const Reel& reel, const std::string& rung, bool may_be_holes);
   void name_other_videos(const Lineups& lineups);

@@ -36,23 +36,37 @@ bool either_lacks_language(const ElementaryStream& one, const ElementaryStream& 
   return language_of(one).empty() || language_of(other).empty();
 }
 
-// The main program's sound and data. Another program may have copies of its own, so it adds only the
-// languages and the kinds that are new.
-std::vector<ElementaryStream> sound_and_data(const ProgramTables& tables) {
-  std::vector<ElementaryStream> streams = tables.streams();
-  for (const ProgramMap& program : tables.programs()) {
-    const std::size_t known = streams.size();
+// The main program's sound and data, and what the others add. Those may have copies of their own, but two
+// tracks of one program are never copies of each other.
+struct SoundAndData {
+  std::vector<ElementaryStream> streams;
+  std::map<int, int> originals;  // From a copy's PID to its original's.
+
+  explicit SoundAndData(const ProgramTables& tables) : streams(tables.streams()) {
+    for (const ProgramMap& program : tables.programs()) add(program);
+    std::erase_if(streams, [](const ElementaryStream& each) { return each.kind() == Kind::kVideo; });
+  }
+
+  void add(const ProgramMap& program) {
+    std::set<int> taken;
+    for (const ElementaryStream& stream : program.streams)
+      taken.insert(originals.contains(stream.pid) ? originals[stream.pid] : stream.pid);
     for (const ElementaryStream& stream : program.streams) {
-      const auto is_like = [&](const ElementaryStream& each) {
-        return each.pid == stream.pid ||
-               (family_of(each) == family_of(stream) && language_of(each) == language_of(stream));
-      };
-      if (std::ranges::none_of(std::span{streams}.first(known), is_like)) streams.push_back(stream);
+      if (originals.contains(stream.pid) ||
+          std::ranges::count(streams, stream.pid, &ElementaryStream::pid) > 0)
+        continue;
+      const auto original = std::ranges::find_if(streams, [&](const ElementaryStream& each) {
+        return !taken.contains(each.pid) && family_of(each) == family_of(stream) &&
+               language_of(each) == language_of(stream);
+      });
+      if (original == streams.end()) {
+        streams.push_back(stream);
+      } else {
+        taken.insert(originals[stream.pid] = original->pid);
+      }
     }
   }
-  std::erase_if(streams, [](const ElementaryStream& each) { return each.kind() == Kind::kVideo; });
-  return streams;
-}
+};
 
 }  // namespace
 
@@ -103,7 +117,7 @@ void Splitter::assign_tracks() {
   video_of_pid_.clear();
   for (const ElementaryStream& video : tables_->videos())
     video_of_pid_.emplace(video.pid, video_of_pid_.size());
-  const std::vector<ElementaryStream> streams = sound_and_data(*tables_);
+  const auto [streams, originals] = SoundAndData{*tables_};
   track_of_pid_.clear();
   for (const auto fits : {have_one_language, both_lack_language, either_lacks_language})
     match_tracks(streams, fits);
@@ -117,6 +131,21 @@ void Splitter::assign_tracks() {
       program_descriptors_.assign(&pmt[PMT_HEADER_SIZE],
                                   &pmt[PMT_HEADER_SIZE + pmt_get_desclength(pmt.data())]);
   }
+  for (const ProgramMap& program : tables_->programs()) {
+    for (const ElementaryStream& stream : program.streams) {
+      if (stream.kind() == Kind::kAudio && originals.contains(stream.pid) &&
+          !track_of_pid_.contains(stream.pid))
+        assign_copy(program, stream, track_of_pid_[originals.at(stream.pid)]);
+    }
+  }
+}
+
+void Splitter::assign_copy(const ProgramMap& program, const ElementaryStream& stream, std::size_t original) {
+  const auto [copy, is_new] = copies_.try_emplace({program.number, original}, tracks_.size());
+  if (is_new) tracks_.push_back({.stream = stream, .original = original});
+  if (const ElementaryStream* video = program.first(Kind::kVideo))
+    tracks_[copy->second].video_pid = video->pid;
+  track_of_pid_[stream.pid] = copy->second;
 }
 
 void Splitter::match_tracks(std::span<const ElementaryStream> streams,
@@ -185,6 +214,8 @@ void Splitter::add_sound(Unit unit) {
   if (track.units == 0 || time > track.end + kShortestGap || track.onsets.rbegin()->second.part != unit.part)
     track.onsets[track.units] = {unit.part, time};
   track.end = time + unit.duration;
+  Track::Onset& onset = track.onsets.rbegin()->second;
+  onset.length = track.end - onset.time;
   write(std::move(unit));
 }
 

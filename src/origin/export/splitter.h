@@ -31,6 +31,9 @@ class Splitter {
     ElementaryStream stream;  // As it first came, or first came with a language.
     std::uint8_t pes_stream = 0;
     bool of_main_program = false;
+    // Of another program's copy of some sound: the first program's track, and the video that it came with.
+    std::optional<std::size_t> original;
+    std::optional<int> video_pid;
     std::int64_t units = 0;
     std::set<int> aac_formats;                // A file can describe only one.
     std::optional<std::string> codec_change;  // The first, in the organizer's words.
@@ -39,6 +42,7 @@ class Splitter {
     struct Onset {
       std::size_t part = 0;
       std::int64_t time = 0;
+      std::int64_t length = 0;
     };
     std::map<std::int64_t, Onset> onsets;
     std::int64_t end = 0;
@@ -47,7 +51,12 @@ class Splitter {
     std::optional<std::size_t> group;  // Of a picture.
     std::size_t track = 0;             // Of any other.
     std::size_t part = 0;
-    std::int64_t shift = 0;  // From its timestamps to the timeline.
+    std::int64_t shift = 0;                      // From its timestamps to the timeline.
+    std::optional<ElementaryStream> silence_of;  // A frame that fills a gap has no tables.
+
+    [[nodiscard]] const ElementaryStream& stream() const {
+      return silence_of ? *silence_of : Entry::stream();
+    }
   };
 
   Splitter() = default;
@@ -68,6 +77,7 @@ class Splitter {
 
  private:
   void assign_tracks();
+  void assign_copy(const ProgramMap& program, const ElementaryStream& stream, std::size_t original);
   // Gives each stream that has no track yet the first free one that fits.
   void match_tracks(std::span<const ElementaryStream> streams,
                     bool (*fits)(const ElementaryStream&, const ElementaryStream&));
@@ -81,6 +91,7 @@ class Splitter {
   UnitQueue queue_;
   std::shared_ptr<const ProgramTables> tables_;
   std::map<int, std::size_t> track_of_pid_;
+  std::map<std::pair<int, std::size_t>, std::size_t> copies_;  // By program and original.
   std::map<int, std::size_t> video_of_pid_;
   std::map<int, std::size_t> group_of_pid_;
   std::vector<Track> tracks_;

@@ -1,9 +1,24 @@
 #include "origin/export/stored_takes.h"
 
 #include "origin/archive/kept/files.h"
+#include "origin/archive/notes.h"
 #include "origin/export/excerpt.h"
 
 namespace mixcast {
+namespace {
+
+// A take's own bytes show each gap but one at its end. Missing segments that follow its last may be its own.
+std::optional<SegmentId> lost_end_of(TakeId take, const std::map<SegmentId, TakeId>& stored,
+                                     const std::set<SegmentId>& named, const Notes& notes) {
+  const auto last =
+      std::find_if(stored.rbegin(), stored.rend(), [&](const auto& each) { return each.second == take; });
+  if (last == stored.rend() || notes.stops.contains(last->first)) return std::nullopt;
+  const auto lost = named.upper_bound(last->first);
+  const bool is_missing = lost != named.end() && (last.base() == stored.end() || *lost < last.base()->first);
+  return is_missing && !notes.is_pruned(*lost) ? std::optional{*lost} : std::nullopt;
+}
+
+}  // namespace
 
 std::vector<StoredTake> StoredTake::list(const Path& folder) {
   std::map<TakeId, StoredTake> by_id;
@@ -16,12 +31,22 @@ std::vector<StoredTake> StoredTake::list(const Path& folder) {
   std::size_t files = 0;
   // Nothing tells whose the unreadable bytes were, so they count against every take.
   std::set<std::string> damage;
+  // Before the segments, since a running server names only what it has stored.
+  const auto notes = read_notes(folder);
   // Spares first, since one is removed only once it is among the segments.
   const auto losses = read_kept(folder, [&](const Path& file, std::span<const Segment> cuts, bool) {
     reader->add_spare(++files, file, cuts.front().id);
     for (const Segment& cut : cuts) std::ignore = add(cut, files);
   });
-  const Result<> read = read_archive(folder, [&](const Segment& segment) { return add(segment, 0); });
+  std::map<SegmentId, TakeId> stored;
+  std::set<SegmentId> named;
+  const Result<> read = read_archive(folder, [&](const Segment& segment) {
+    if (!stored.empty() && !stored.contains(segment.previous)) named.insert(segment.previous);
+    stored[segment.id] = segment.source.take;
+    return add(segment, 0);
+  });
+  if (!notes) damage.insert(notes.error());
+  if (notes) named.merge(notes->owed());
   if (!losses) damage.insert(losses.error());
   if (!read) damage.insert(read.error());
   for (const KeptLoss& loss : losses.value_or(std::vector<KeptLoss>{})) damage.insert(loss.words);
@@ -31,6 +56,8 @@ std::vector<StoredTake> StoredTake::list(const Path& folder) {
     take.reader_ = reader;
     take.id_ = id;
     take.holes_ = damage;
+    if (const auto lost = notes ? lost_end_of(id, stored, named, *notes) : std::nullopt)
+      take.holes_.insert(fmt::format("its end may be missing, as far as segment {}", *lost));
     std::ranges::stable_sort(take.parts_, {}, &Part::offset);
     takes.push_back(std::move(take));
   }

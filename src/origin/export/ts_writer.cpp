@@ -58,19 +58,23 @@ TsWriter::TsWriter(const Remux& remux, std::vector<std::size_t> tracks)
 
 TsWriter::TsWriter(const Remux& remux) : TsWriter(remux, all_tracks(remux)) {}
 
+void TsWriter::announce(const Remux::Unit& unit) {
+  ElementaryStream& listed = streams_[std::ranges::find(tracks_, unit.track) - tracks_.begin()];
+  if (!remux_.tracks()[unit.track].codec_change || unit.stream().codec() == listed.codec()) return;
+  listed = unit.stream();
+  ++version_;
+  tables_are_due_ = true;
+}
+
 Bytes TsWriter::pack(const Remux::Unit& unit) {
   const auto place = static_cast<int>(std::ranges::find(tracks_, unit.track) - tracks_.begin());
   if (place == std::ssize(tracks_)) return {};
   const Remux::Track& track = remux_.tracks()[unit.track];
   const int pid = kFirstTrackPid + place;
   const std::int64_t shift = unit.shift + kBufferTime;
-  const bool changes = track.codec_change && unit.tables && unit.stream().codec() != streams_[place].codec();
-  if (changes) {
-    streams_[place] = unit.stream();
-    ++version_;
-  }
+  announce(unit);
   Bytes out;
-  if (counters_.empty() || changes || (place == 0 && unit.keyframe)) add_tables(out);
+  if (std::exchange(tables_are_due_, false) || (place == 0 && unit.keyframe)) add_tables(out);
   if (place == 0) add_clock(out, unit.dts + unit.shift);
   if (track.stream.syntax() == ElementaryStream::Syntax::kSections) {
     Bytes section = unit.bytes;

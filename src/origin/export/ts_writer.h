@@ -12,6 +12,8 @@ class TsWriter {
   // With all.
   explicit TsWriter(const Remux& remux);
 
+  // Lists the codec of that coming unit from now on.
+  void announce(const Remux::Unit& unit);
   // Empty for a unit of another track.
   [[nodiscard]] Bytes pack(const Remux::Unit& unit);
 
@@ -23,8 +25,9 @@ class TsWriter {
   std::vector<std::size_t> tracks_;
   std::vector<ElementaryStream> streams_;  // Of those.
   int version_ = 0;                        // Of the PMT.
-  std::map<int, int> counters_;            // By PID.
-  std::optional<std::int64_t> clock_;      // The latest PCR, in ticks.
+  bool tables_are_due_ = true;
+  std::map<int, int> counters_;        // By PID.
+  std::optional<std::int64_t> clock_;  // The latest PCR, in ticks.
 };
 
 }  // namespace mixcast

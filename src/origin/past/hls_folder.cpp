@@ -40,18 +40,15 @@ HlsFolder::HlsFolder(Path folder, const Remux& remux, std::size_t video)
 Result<> HlsFolder::add_picture(const Remux::Unit& picture) {
   const std::int64_t shown = picture.dts + picture.shift + ticks_between(picture.dts, picture.pts);
   if (begin_) append_waiting(picture.dts + picture.shift);
-  if (begin_ && picture.keyframe && shown - *begin_ >= kShortestChunk) {
+  const bool is_full = begin_ && picture.keyframe && shown - *begin_ >= kShortestChunk;
+  if (is_full || !admits(picture)) {
     if (auto written = write_chunk(shown); !written) return written;
+    std::ignore = admits(picture);
   }
   begin_ = begin_.value_or(shown);
   end_ = std::max(end_, shown + picture.duration);
-  append(picture);
+  units_.push_back(picture);
   return {};
-}
-
-void HlsFolder::append(const Remux::Unit& unit) {
-  const Bytes packets = writer_.pack(unit);
-  open_.media->append(packets.begin(), packets.end());
 }
 
 void HlsFolder::append_waiting(std::int64_t until) {
@@ -59,17 +56,17 @@ void HlsFolder::append_waiting(std::int64_t until) {
     const bool is_audio = remux_.tracks()[track].is_audio();
     for (; !units.empty() && (!is_audio || units[0].dts + units[0].shift < until); units.pop_front()) {
       if (is_audio && !admits(units[0]) && until != INT64_MAX) break;
-      append(units[0]);
+      units_.push_back(std::move(units[0]));
     }
   }
 }
 
-// Players take a chunk's first frame of sound for the format of all, and expect another only at a
+// Players take a chunk's first frame of a track for the format of all, and expect another only at a
 // discontinuity.
-bool HlsFolder::admits(const Remux::Unit& sound) {
-  if (remux_.tracks()[sound.track].aac_formats.size() < 2) return true;
-  const Format format{aac_format(sound.bytes), chunks_.size()};
-  Format& last = formats_.try_emplace(sound.track, format).first->second;
+bool HlsFolder::admits(const Remux::Unit& unit) {
+  const bool is_aac = unit.stream().syntax() == ElementaryStream::Syntax::kAdts && unit.bytes.size() > 3;
+  const Format format{{unit.stream().codec(), is_aac ? aac_format(unit.bytes) : 0}, chunks_.size()};
+  Format& last = formats_.try_emplace(unit.track, format).first->second;
   if (last.code != format.code && last.chunk == format.chunk) return false;
   open_.follows_skip |= std::exchange(last, format).code != format.code;
   return true;
@@ -82,6 +79,13 @@ Result<> HlsFolder::finish() {
 
 Result<> HlsFolder::write_chunk(std::int64_t end) {
   HlsChunk chunk = std::exchange(open_, {});
+  for (std::set<std::size_t> seen; const Remux::Unit& unit : units_) {
+    if (seen.insert(unit.track).second) writer_.announce(unit);
+  }
+  for (const Remux::Unit& unit : std::exchange(units_, {})) {
+    const Bytes packets = writer_.pack(unit);
+    chunk.media->append(packets.begin(), packets.end());
+  }
   chunk.name = fmt::format("{}.ts", chunks_.size() + 1);
   chunk.length = Duration{1s} * (end - *std::exchange(begin_, std::nullopt)) / kTsTicksPerSecond;
   if (!peak_ || bitrate_of(chunk) > bitrate_of(*peak_)) peak_ = chunk;

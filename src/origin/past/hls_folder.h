@@ -23,12 +23,11 @@ class HlsFolder {
 
  private:
   struct Format {
-    int code = 0;
-    std::size_t chunk = 0;  // The latest that has it.
+    std::pair<std::string, int> code;  // The codec, and the format of AAC.
+    std::size_t chunk = 0;             // The latest that has it.
   };
 
-  [[nodiscard]] bool admits(const Remux::Unit& sound);
-  void append(const Remux::Unit& unit);
+  [[nodiscard]] bool admits(const Remux::Unit& unit);
   void append_waiting(std::int64_t until);
   Result<> write_chunk(std::int64_t end);
   [[nodiscard]] std::string playlist() const;
@@ -39,6 +38,7 @@ class HlsFolder {
   std::map<std::size_t, std::deque<Remux::Unit>> waiting_;  // By track.
   std::map<std::size_t, Format> formats_;
   HlsChunk open_;
+  std::vector<Remux::Unit> units_;     // Of that.
   std::optional<std::int64_t> begin_;  // Of its pictures, on the timeline.
   std::int64_t end_ = 0;
   std::vector<HlsChunk> chunks_;  // Without their media.

@@ -83,7 +83,7 @@ Result<Omissions> export_site(const StreamPlayer& play, const Path& folder, Remu
   fs::create_directories(folder, error);
   if (error) return fail("--site: cannot make {}: {}", folder.string(), error.message());
   if (!fs::is_empty(folder, error)) return fail("--site: {} is not empty", folder.string());
-  order.every_rung = order.keeps_data = true;
+  order.every_rung = order.keeps_data = order.follows_codecs = true;
   const auto write = [&](const Remux& remux) {
     return SiteExport{remux, folder}.run().map([&] { return remux.holes(); });
   };

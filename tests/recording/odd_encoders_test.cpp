@@ -1,0 +1,100 @@
+// Exports of whole recordings whose encoders do unusual things.
+
+#include "origin/past/site_export.h"
+#include "tests/recording/encoders.h"
+
+namespace mixcast::testing::encoders {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+
+// What FFprobe says of the video of a successful export to MP4.
+std::string probe_mp4(const Bytes& stream, const std::string& field) {
+  const Scratch scratch;
+  EXPECT_EQ(export_recording(event_of({stream}), scratch / "all.mp4").value(), Omissions{});
+  const Bytes said =
+      filter("ffprobe -v error -select_streams v -of csv=p=0 /dev/stdin -show_entries stream=" + field,
+             contents(scratch / "all.mp4"));
+  return {said.begin(), said.end()};
+}
+
+// Of the second and all further tracks.
+std::vector<Frames> sounds_of(ByteView stream, int first_pid) {
+  std::vector<Frames> sounds;
+  for (AccessUnit& unit : read_units(stream)) {
+    if (unit.pid < first_pid) continue;
+    sounds.resize(std::max<std::size_t>(sounds.size(), unit.pid - first_pid + 1));
+    sounds[unit.pid - first_pid].push_back(std::move(unit.bytes));
+  }
+  return sounds;
+}
+
+Bytes two_rungs_and_two_sounds(const std::string& programs) {
+  return filter(
+      "ffmpeg -v error -i - -map 0:v -map 0:a -c copy -pes_payload_size 0 " + programs + " -f mpegts -",
+      encoder({96, 48}, {"eng", "eng"}));
+}
+
+TEST(OddEncoders, ACutFromOpenGopsIsWhole) {
+  const std::vector<Cut> cuts =
+      cuts_of(encoder({48}, {"eng"}, "-x264opts open-gop=1:b-adapt=0:bframes=3:keyint=24"));
+  const auto second = std::ranges::find(cuts.begin() + 1, cuts.end(), true, &Cut::keyframe);
+  EXPECT_EQ(probe_mp4(bytes_of(std::span{second, cuts.end()}), "nb_frames"),
+            fmt::format("{}\n", cuts.end() - second));
+}
+
+TEST(OddEncoders, TheLastPictureLastsAsLongAsTheOthers) {
+  EXPECT_EQ(probe_mp4(encoder({48}, {}, "-vf fps=60 -bf 0"), "avg_frame_rate"), "60/1\n");
+}
+
+TEST(OddEncoders, AFileHasOnlyTheHighestRungThoughThatBeginsASecondLate) {
+  EXPECT_EQ(probe_mp4(without(encoder({96, 48}, {"eng"}), kVideoPid, 0, 25), "height,nb_frames"), "96,50\n");
+}
+
+TEST(OddEncoders, ASiteFollowsAChangeOfCodec) {
+  for (const char* flags :
+       {"-c:a libmp3lame", "-c:v libx265 -x265-params log-level=none:pools=none:open-gop=0:scenecut=0"}) {
+    SCOPED_TRACE(flags);
+    const std::vector connections{encoder({64}, {"eng"}), encoder({64}, {"eng"}, flags)};
+    const Scratch scratch;
+    ASSERT_EQ(past::export_site(event_of(connections), scratch / "site"), Omissions{});
+    const Bytes playlist = contents(scratch / "site/r0/live.m3u8");
+    EXPECT_THAT((std::string{playlist.begin(), playlist.end()}),
+                ::testing::ContainsRegex("DISCONTINUITY\n[^\n]*\n4.ts"));
+    for (int number = 0; const Bytes& connection : connections) {
+      Tracks got;
+      for (int chunk = 0; chunk < 3; ++chunk)
+        add_frames(got, contents(scratch / fmt::format("site/r0/{}.ts", ++number)));
+      for (const auto& [name, frames] : frames_of(connection))
+        EXPECT_FALSE(std::ranges::search(got[name], frames).empty()) << name << " up to " << number;
+    }
+  }
+}
+
+TEST(OddEncoders, TwoSoundsOfOneProgramAreNoCopies) {
+  const Bytes ladder = two_rungs_and_two_sounds("-program st=0:st=2 -program st=1:st=2:st=3");
+  const Exported got{event_of({ladder}), {.rung = "r1"}};
+  EXPECT_EQ(got.outcome, Omissions{});
+  EXPECT_TRUE(sounds_of(got.file, kSoundPid) == sounds_of(ladder, kVideoPid + 2));
+}
+
+TEST(OddEncoders, ARungHasItsOwnCopyOfTheSoundUnlessAnotherIsMoreComplete) {
+  const Bytes ladder = two_rungs_and_two_sounds("-program st=0:st=2 -program st=1:st=3");
+  const std::vector<Frames> sounds = sounds_of(ladder, kVideoPid + 2);
+  const auto expect_sound = [&](const Bytes& stream, const std::string& rung, int which) {
+    const Exported got{event_of({stream}), {.rung = rung}};
+    EXPECT_EQ(got.outcome, Omissions{});
+    EXPECT_TRUE(sounds_of(got.file, kSoundPid) == std::vector<Frames>{sounds[which]}) << rung;
+  };
+  expect_sound(ladder, "", 0);
+  expect_sound(ladder, "r1", 1);
+  const Bytes first_stops = without(ladder, kVideoPid + 2, 70, INT32_MAX);
+  expect_sound(first_stops, "", 1);
+  expect_sound(without(ladder, kVideoPid + 3, 70, INT32_MAX), "r1", 0);
+  EXPECT_THAT(Exported{event_of({without(first_stops, kVideoPid + 3, 0, 60)})}.outcome.value(),
+              ElementsAre(HasSubstr("that another program has")));
+}
+
+}  // namespace
+}  // namespace mixcast::testing::encoders
