@@ -4,23 +4,26 @@
 #   TOKEN=... matchday.sh API [STANDBY_API] < schedule
 #
 # Each line of the schedule has a video file and a title. For each match it prints the recording's number and the title.
+# It exits with 1 if a recording has holes.
 set -euo pipefail
 servers=("$@")
 
 # ask SERVER METHOD PATH [JSON]. Every request is safe to repeat, and only 200 means that it is done.
+# An event with holes has ended too, and the next match must not wait for it.
 ask() {
   local answer
-  until [[ ${answer:-} = *200 ]]; do
+  until [[ ${answer:-} = *200 || ${answer:-} = *'"holes"'*202 ]]; do
     answer=$(curl -sS --fail-with-body --retry 5 --retry-connrefused -w '%{http_code}' --oauth2-bearer "$TOKEN" -X "$2" ${4:+--json "$4"} "$1/$3") ||
       { echo "$2 $3: $answer" >&2; return 1; }
   done
-  grep . <<<"${answer%200}" | tail -n 1
+  grep . <<<"${answer%???}" | tail -n 1
 }
 
 # reach METHOD PATH. One server passes an order on to the other, but only each can say that it has carried it out.
 reach() {
   for server in "${servers[@]}"; do
     event=$(ask "$server" "$1" "$2")
+    if jq -er --arg at "$server/$2" '.holes // empty | "\($at): \(.)"' <<<"$event" >&2; then status=1; fi
   done
 }
 
@@ -42,3 +45,4 @@ while read -r video title; do
   reach POST "events/$id/end"
   echo "$(jq .recording <<<"$event") $title"
 done
+exit "${status:-0}"

@@ -6,6 +6,6 @@
 
 **Cause.** Both knew only success and failure. The form's fault came with the fix that resets a refused title.
 
-**Fix.** The script repeats a request until it gets 200. The control room has a third outcome, unknown, which it tells of and which keeps the form.
+**Fix.** The script repeats a request until it gets 200. At first it did so also for an event with `holes`, which would have stopped the day; now it names those, goes on, and exits with 1. The control room has a third outcome, unknown, which it tells of and which keeps the form.
 
 **Test.** `product.hints` and `product.room_forms`.

@@ -57,7 +57,7 @@ foreach(test IN LISTS tests)
     math(EXPR cost "100 * ${cores}")
     set_tests_properties("${test}" PROPERTIES COST ${cost})
   elseif(name MATCHES "${longest_stories}|^stories.shuffle")
-    set_tests_properties("${test}" PROPERTIES COST 30)
+    set_tests_properties("${test}" PROPERTIES COST 30 TIMEOUT 1200)  # They share cores with the compilers.
   elseif(name MATCHES "^stories\\.|^standby.Failover")
     set_tests_properties("${test}" PROPERTIES COST 10)
   endif()

@@ -31,18 +31,31 @@ test("the printed export command gives its own event after later ones", () =>
     assert.deepEqual((await show.decode("event-2.mp4")).video, (await show.decode("2.mp4")).video);
   }));
 
+// Runs two matches against an API whose Ends are answered by `answer`, which gets their count.
+async function runDay(show, answer) {
+  await show.makeClip("clip.mp4", 1);
+  let ends = 0;
+  const server = createServer((request, response) => {
+    const status = { event: { id: 1, state: "open" }, addresses: [{ label: "OBS server", text: show.folder }] };
+    const [code, body] = request.url.endsWith("/end") ? answer(++ends) : [200, status];
+    response.writeHead(code).end(`${JSON.stringify(body)}\n`);
+  }).listen(0, "127.0.0.1").unref();
+  await once(server, "listening");
+  const script = fileURLToPath(new URL("../../docs/matchday.sh", import.meta.url));
+  const day = run(script, [`http://127.0.0.1:${server.address().port}`], { env: { ...process.env, TOKEN: "token" } });
+  day.child.stdin.end(["Semifinal", "Final"].map((title) => `${join(show.folder, "clip.mp4")} ${title}\n`).join(""));
+  return day.catch((failure) => failure);
+}
+
 test("matchday.sh repeats an End until it is answered with 200", () =>
   Show.of(async (show) => {
-    await show.makeClip("clip.mp4", 1);
-    let ends = 0;
-    const server = createServer((request, response) => {
-      if (request.url.endsWith("/end") && ++ends < 3) response.statusCode = 202;
-      const status = { event: { id: 1, state: "open" }, addresses: [{ label: "OBS server", text: show.folder }] };
-      response.end(`${JSON.stringify({ ...status, state: ends ? "ended" : "open", recording: ends })}\n`);
-    }).listen(0, "127.0.0.1").unref();
-    await once(server, "listening");
-    const script = fileURLToPath(new URL("../../docs/matchday.sh", import.meta.url));
-    const day = run(script, [`http://127.0.0.1:${server.address().port}`], { env: { ...process.env, TOKEN: "token" } });
-    day.child.stdin.end(`${join(show.folder, "clip.mp4")} The final\n`);
-    assert.equal((await day).stdout, "3 The final\n");
+    const day = await runDay(show, (ends) => [ends % 3 ? 202 : 200, { state: "ended", recording: ends }]);
+    assert.deepEqual([day.code, day.stdout], [undefined, "3 Semifinal\n6 Final\n"]);
+  }));
+
+test("matchday.sh goes on after a match with holes, and fails in the end", () =>
+  Show.of(async (show) => {
+    const day = await runDay(show, (ends) => (ends === 1 ? [202, { state: "ended", recording: 1, holes: ["2 s are missing"] }] : [200, { state: "ended", recording: 2 }]));
+    assert.deepEqual([day.code, day.stdout], [1, "1 Semifinal\n2 Final\n"]);
+    assert.match(day.stderr, /2 s are missing/);
   }));

@@ -58,6 +58,10 @@ async function assertExported(show, sent) {
   assert.equal(await show.ffmpeg("-i all.mp4 -c copy -bsf:a noise=drop=lte(size\\,6) heard.mkv").exited, 0);
   const got = { ...(await show.decode("all.mp4")), audio: (await show.decode("heard.mkv")).audio };
   assertPlayed(got, sent, sent.flatMap(({ video }) => video).length);
+  const packets = show.run("ffprobe", "-v error -select_streams a -show_entries packet=size -of csv=p=0 all.mp4".split(" "));
+  await packets.exited;
+  const silences = packets.out.match(/^\d+/gm).map((size) => (size <= 6 ? "-" : "#")).join("");
+  assert.match(silences, new RegExp(`^#+(-+#+){0,${sent.length - 1}}$`));
   assert.equal(got.audio.length, sent.flatMap(({ audio }) => audio).length);
 }
 

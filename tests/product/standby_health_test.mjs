@@ -148,7 +148,7 @@ test("an origin that is stopped as soon as it says Ended leaves neither archive 
     await until("it says so", hasEnded);
     await acting.stop("SIGTERM");
     for (const index of [0, 1]) {
-      const exported = show.mixcast("archive", "export", "--data", `data${index}`, "--out", `show${index}.ts`, "--accept-holes");
+      const exported = show.mixcast("archive", "export", "--data", `data${index}`, "--out", `show${index}.ts`);
       assert.equal(await exported.exited, 0, exported.err);
       assert.doesNotMatch(exported.err, /published more|has not copied|as far as segment/);
     }

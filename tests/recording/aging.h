@@ -10,6 +10,16 @@
 
 namespace mixcast::testing {
 
+// Its room does not depend on what other programs write.
+class OwnDisk : public Disk {
+  std::optional<std::uint64_t> free_bytes(const Path& folder) override {
+    std::uint64_t free = 1'000'000'000;
+    for (const auto& entry : std::filesystem::recursive_directory_iterator{folder})
+      free -= entry.is_regular_file() ? entry.file_size() : 0;
+    return free;
+  }
+};
+
 class Shows : public ::testing::Test {
  protected:
   // Stores 50 frames of a show that was held in that hour, long before this machine's clock.
@@ -48,8 +58,8 @@ class Shows : public ::testing::Test {
   [[nodiscard]] bool give_way() const {
     note_ordinals(data);
     FreedRoom::of(data).note_shown();
-    Disk real;
-    return Retention{.oldest_gives_way = true}.give_way(data, 1, real);
+    OwnDisk own;
+    return Retention{.oldest_gives_way = true}.give_way(data, 1, own);
   }
   [[nodiscard]] bool prune(std::uint64_t keep_bytes) const {
     note_ordinals(data);
