@@ -60,6 +60,7 @@ Result<> share_out(std::span<Stage> stages) {
     stage.options.share = stage.weight / weights;
     stage.config.uplink = stage.config.uplink * stage.options.share;
     stage.options.past.cache_mb *= stage.options.share;
+    stage.options.past.share = stage.options.share;
     stage.options.listen.port = stage.config.first_port = std::exchange(port, port + stage.config.shards);
   }
   if (first == 0 || port - 1 > UINT16_MAX)

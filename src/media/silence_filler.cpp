@@ -13,6 +13,9 @@ constexpr std::int64_t kPatience = kTsTicksPerSecond;  // Muxers gather up to 0.
 // A track that is further behind runs by another clock.
 constexpr std::int64_t kLongestFill = StreamTimeline::kMostStepAhead + kPatience;
 
+// After so many, it is only the audio that has another clock.
+constexpr int kMostStrays = 8;
+
 bool is_aac(const ElementaryStream& stream) { return stream.syntax() == ElementaryStream::Syntax::kAdts; }
 
 }  // namespace
@@ -53,8 +56,22 @@ void SilenceFiller::note_picture(const AccessUnit& picture, Bytes& out) {
   }
 }
 
+bool SilenceFiller::drops(Track& track, std::int64_t pts) const {
+  const std::int64_t step = ticks_between(track.next_pts.value_or(pts), pts);
+  const std::int64_t frame = read_adts_header(silent_aac_frame(track.header)).ticks();
+  if (track.filling && 2 * step < -frame && step > -kLongestFill) return true;
+  const bool jumps = reader_.video_pid() && (step < -kPatience || step > kLongestFill);
+  track.strays = jumps ? track.strays + 1 : 0;
+  return jumps && track.strays <= kMostStrays;
+}
+
 void SilenceFiller::pass_audio(const TsPacket& packet, const PacketReading& reading, Bytes& out) {
   Track& track = tracks_[packet.pid()];
+  if (packet.starts_unit()) track.dropping = packet.dts() && drops(track, *packet.dts());
+  if (track.dropping && !packet.payload().empty()) {
+    track.added = (track.added + 15) % 16;
+    return;
+  }
   if (!packet.payload().empty()) {
     if (track.filling && track.next_pts && packet.dts()) fill(packet.pid(), *packet.dts(), out);
     track.filling = false;

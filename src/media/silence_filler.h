@@ -6,7 +6,9 @@ namespace mixcast {
 
 // HLS players wait for every track that the PMT lists, so audio that stops would stop their picture too. This
 // puts silent frames into each AAC track of the main program while pictures come without it. It also leaves
-// out packets that were sent twice, which those players take for damage. Any other stream passes unchanged.
+// out packets that were sent twice, which those players take for damage, and audio that would go back in
+// time: what silence has replaced, and what a new encoder sends before its first picture. Any other stream
+// passes unchanged.
 class SilenceFiller {
  public:
   // Each segment, in order.
@@ -21,11 +23,15 @@ class SilenceFiller {
     std::optional<std::int64_t> next_pts;
     std::optional<std::int64_t> quiet_since;  // The DTS of the first picture after its latest packet.
     bool filling = false;
+    bool dropping = false;  // Its current PES packet.
+    int strays =
+        0;  // PES packets in a row whose timestamps have jumped, while those of the pictures have not.
     int counter = 0;  // Of the next packet to go out.
     int added = 0;    // Packets, modulo 16.
   };
 
   void note_picture(const AccessUnit& picture, Bytes& out);
+  [[nodiscard]] bool drops(Track& track, std::int64_t pts) const;
   void pass_audio(const TsPacket& packet, const PacketReading& reading, Bytes& out);
   void fill(int pid, std::int64_t until, Bytes& out);
 

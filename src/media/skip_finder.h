@@ -23,6 +23,8 @@ class SkipFinder {
   }
   // Whether that segment has the very next picture, however much later it was born.
   [[nodiscard]] bool has_next_picture() const { return goes_on_ == true; }
+  // Whether that will show only with a later segment, which has a picture.
+  [[nodiscard]] bool is_undecided() const { return awaits_picture_; }
 
  private:
   // Whether the first that begins here comes one frame after the last. Only an exact splice begins a term

@@ -169,7 +169,8 @@ class OriginHost {
     publisher_.advance(now);
     log_published();
     if (!driver_) return;
-    if (options_.on_horizon) options_.on_horizon(partnership_->member().horizon());
+    if (options_.on_standing)
+      options_.on_standing(partnership_->member().horizon(), partnership_->member().is_relieved(now));
     driver_->dispatch(now, partnership_->member());
     loop_.transmit();
   }

@@ -59,7 +59,8 @@ struct OriginOptions {
   std::function<void(const OriginStats&)> on_stats;        // Once a second.
   // On each turn, with the event clock, and with whether the event is being ended here.
   std::function<standby::Serving(Instant, EventTime, bool)> serving;
-  std::function<void(const Horizon&)> on_horizon;  // On each turn, if there are partners.
+  // On each turn, if there are partners. The flag says that one of them acts, and this server does not.
+  std::function<void(const Horizon&, bool)> on_standing;
   // With these three it *rests* after the event: its tracker and its replication go on.
   std::function<void()> on_rest;
   std::function<void(Instant)> while_resting;  // Once a second, in place of on_stats.

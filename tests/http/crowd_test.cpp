@@ -17,8 +17,10 @@ using testing::HasSubstr;
 
 constexpr std::string_view kRequest = "GET / HTTP/1.0\r\nHost: localhost\r\n\r\n";
 
-Fd ask(const Server& server, std::string_view request) {
+Fd ask(const Server& server, std::string_view request, std::uint32_t host = 1) {
   Fd client{socket(AF_INET, SOCK_STREAM, 0)};
+  const SocketAddress own = to_socket_address(Address::v4(0x7f000000 + host, 0), true);
+  EXPECT_EQ(bind(client.get(), &own.any, sizeof own), 0);
   const timeval limit{.tv_sec = 30};
   setsockopt(client.get(), SOL_SOCKET, SO_RCVTIMEO, &limit, sizeof limit);
   const SocketAddress address = to_socket_address(server.address(), true);
@@ -81,6 +83,30 @@ TEST(Crowd, StreamsAreSpreadOverTheThreadsUpToTheLimitAndGetAllChunksInOrder) {
   }
   for (const Fd& client : clients) EXPECT_EQ(read_until(client, text), text);
   EXPECT_EQ(threads.size(), 4);
+}
+
+TEST(Crowd, IdleConnectionsGiveWayBeforeAStreamIsCutOrAVisitorRefused) {
+  std::weak_ptr<Stream> stream;
+  const auto handler = [&](const Request& request) {
+    return request.path == "/" ? Response{.stream = [&](const auto& given) { stream = given; }} : not_found();
+  };
+  Server server = *Server::start(Address::loopback(0), handler, {.is_public = true, .max_connections = 8});
+  const Fd viewer = ask(server, kRequest);
+  read_until(viewer, "\r\n\r\n");
+  std::vector<Fd> idle;
+  for (std::uint32_t host = 1; host < 30; ++host)
+    ASSERT_THAT(read_until(idle.emplace_back(ask(server, "GET /x HTTP/1.1\r\n\r\n", host)), "found\n"),
+                HasSubstr("404"));
+  server.post([&] {
+    if (const auto open = stream.lock()) open->send(std::make_shared<const Bytes>(1, 'x'));
+  });
+  EXPECT_EQ(read_until(viewer, "x"), "x");
+}
+
+TEST(Server, NoCacheMayKeepARefusal) {
+  Server server =
+      *Server::start(Address::loopback(0), [](const Request&) { return not_found(); }, {.is_public = true});
+  EXPECT_THAT(read_until(ask(server, kRequest)), HasSubstr("Cache-Control: no-store\r\n"));
 }
 
 TEST(Server, HeadGetsTheHeadersOfGetAndNoBody) {

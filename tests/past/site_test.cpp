@@ -151,6 +151,20 @@ TEST_F(PastSite, ATicketBuysAFolderThatAllShareAndThatExpires) {
   EXPECT_EQ(get(slice).status, 403);
 }
 
+TEST_F(PastSite, ACrowdThatWaitsForBandwidthIsLookedAtOnlySoOften) {
+  ASSERT_EQ(get(slice_at(0s)).status, 200);
+  site.set_bandwidth(kLeastBandwidth);
+  std::multimap<Instant, int> due;
+  for (int i = 0; i < 2000; ++i) due.emplace(now, i);
+  int looks = 0;
+  for (const Instant end = now + 2s; due.begin()->first < end; ++looks) {
+    const auto next = due.extract(due.begin());
+    now = next.key();
+    due.emplace(now + ask(slice_at(0s), fan(next.mapped())).recheck, next.mapped());
+  }
+  EXPECT_LT(looks, 5000);
+}
+
 TEST_F(PastSite, AnEdgeDoesNotPassForAnOrigin) {
   ASSERT_EQ(get("head").status, 200);
   EXPECT_EQ(get("head", std::string{kOnlyOrigins}).status, 421);
@@ -190,6 +204,15 @@ TEST(PastStore, ForgetsAReplayThatNoOriginOffersAnyMore) {
       store.refresh_head(now, "", 1s);
     EXPECT_EQ(store.head().has_value(), now < Instant{10s});
   }
+}
+
+TEST(PastDiskCache, AStageTakesOnlyItsShareOfHalfTheDisk) {
+  const Scratch scratch;
+  const double share = 20'000.0 / static_cast<double>(std::filesystem::space(scratch / "").available);
+  const auto cache = DiskCache::open(scratch / "", 1'000'000, share).value();
+  for (const std::size_t size : {2000, 50'000}) cache->put(std::to_string(size), std::string(size, 'x'));
+  EXPECT_TRUE(cache->get("2000"));
+  EXPECT_FALSE(cache->get("50000"));
 }
 
 TEST(PastDiskCache, KeepsTheNewestFilesThatFit) {

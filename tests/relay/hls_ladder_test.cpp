@@ -89,6 +89,17 @@ TEST(HlsLadder, ARungKeepsItsChunksWhenItsPlaceInTheLadderChanges) {
   EXPECT_FALSE(hls.is_playlist("middle/live.m3u8"));
 }
 
+TEST(HlsLadder, AllRungsMarkWhatOneOfThemHasMissed) {
+  HlsLadder hls;
+  hls.set_ladder({{"high"}, {"low"}});
+  for (std::uint32_t id = 2; id < 60; ++id) {
+    add_pieces(hls, 1, 1, id, id + 1);
+    if (id != 9 && (id < 17 || id > 21)) add_pieces(hls, 2, 1, id, id + 1);
+  }
+  EXPECT_THAT(hls.playlist("low/live.m3u8").value_or(""), HasSubstr("DISCONTINUITY-SEQUENCE:2\n"));
+  EXPECT_EQ(hls.playlist("high/live.m3u8"), hls.playlist("low/live.m3u8"));
+}
+
 std::string version_of(const Bytes& ladder, Rung rung) {
   RungFilter filter;
   Bytes out;
@@ -106,6 +117,7 @@ TEST(HlsLadder, TheMasterPlaylistTellsUnnamedTracksApartAndFindsCaptions) {
   EXPECT_THAT(master(), HasSubstr(R"(NAME="Track 2",DEFAULT=NO,AUTOSELECT=NO,URI="mid/260/live.m3u8")"));
   EXPECT_THAT(master(), HasSubstr(R"(RESOLUTION=170x96,CODECS="avc1.64000b,mp4a.40.2",AUDIO="audio")"));
   EXPECT_THAT(master(), Not(HasSubstr("CAPTIONS")));
+  EXPECT_THAT(master_playlist({{"mid", {chunk}, {}, true}}).value_or(""), HasSubstr("CC1"));
   // Over the text in x264's own SEI message.
   chunk.media->replace(chunk.media->find("x264 - c"), 8, std::string{"\xb5\0\x31GA94\3", 8});
   EXPECT_THAT(master(), HasSubstr("CLOSED-CAPTIONS=\"cc\"\nmid/256/live.m3u8"));

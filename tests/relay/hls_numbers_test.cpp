@@ -215,6 +215,53 @@ TEST(HlsChunks, ANewTrackWaitsForTheDiscontinuityAtTheNextKeyframe) {
   EXPECT_EQ(pictures_in(hls), 75);
 }
 
+std::vector<AccessUnit> sound_in(const Bytes& stream) {
+  std::vector<AccessUnit> frames = read_units(stream);
+  std::erase_if(frames, [](const AccessUnit& unit) { return unit.pid != kSoundPid; });
+  return frames;
+}
+
+TEST(HlsChunks, AudioThatSilenceHasReplacedIsLeftOutWhenItComesAfterAll) {
+  const CodedClip clip = encode_clip("-c:v libx264 -c:a aac", 6);
+  std::vector<Packer::Timed> sent = Packer{clip, {}}.packets();
+  for (Packer::Timed& each : sent) {
+    if (TsPacket{each.packet}.pid() == kSoundPid && each.due > 90'000)
+      each.due = std::max<std::int64_t>(each.due, 270'000);
+  }
+  std::ranges::stable_sort(sent, {}, &Packer::Timed::due);
+  MarkedHls hls;
+  for (const Segment& segment : segments_of(sent)) hls.add(segment);
+  hls.end();
+  EXPECT_TRUE(
+      std::ranges::equal(sound_in(fetched_from(hls, 0)), clip.audio, {}, &AccessUnit::pts, &CodedFrame::pts));
+}
+
+TEST(HlsChunks, ANewEncodersAudioStaysOutOfTheLastOnesChunk) {
+  const CodedClip clip = encode_clip("-c:v libx264 -c:a aac", 3);
+  const std::vector<Packer::Timed> sent = Packer{clip, {}}.packets();
+  SilenceFiller filler;
+  for (const Packer::Timed& each : sent) std::ignore = filler.pass(each.packet);
+  const auto sound = std::ranges::find(sent, kSoundPid,
+                                       [](const Packer::Timed& each) { return TsPacket{each.packet}.pid(); });
+  EXPECT_TRUE(filler.pass(sound->packet).empty());
+  Bytes next;
+  for (const Packer::Timed& each : sent)
+    std::ranges::copy(filler.pass(each.packet), std::back_inserter(next));
+  EXPECT_GE(sound_in(next).size() + 2, clip.audio.size());
+}
+
+TEST(HlsChunks, AnAbsenceThatEndsWithoutAPictureDoesNotCountAsAChunksLength) {
+  Hls hls;
+  Chunker origin;
+  for (int number = 0; number < 60; ++number) hls.add(marked(origin, picture(number, number % 25 == 0)));
+  Segment later = picture(410, false);
+  later.id += 2 * kTermSpan;
+  hls.add({.id = later.id - 1, .born = later.born});
+  hls.add(later);
+  ASSERT_EQ(listed_by(hls).size(), 3);
+  EXPECT_EQ(listed_by(hls).back().target, 2);
+}
+
 TEST(HlsChunks, AGapInTheAudioIsFilledWithSilenceThatDecodes) {
   for (const int channels : {1, 2, 6}) {
     CodedClip clip = encode_clip(fmt::format("-c:v libx264 -c:a aac -ac {}", channels), 6);

@@ -252,6 +252,48 @@ TEST_F(HttpStream, DrainingSendsViewersOnAndServesThemMeanwhile) {
   EXPECT_THAT(open()->response.body, HasSubstr("draining"));
 }
 
+TEST_F(HttpStream, AStreamThatWaitsForAKeyframeGetsTheEndAndIsClosed) {
+  add({10, 11});
+  wait(5s);
+  const auto client = open();
+  site_.add(now_, Body::sign(kChannel, kKey, {.id = 12}, {.id = 12, .born = time()}, {}));
+  EXPECT_THAT(client->segments, ElementsAre(12));
+  site_.set_event({});
+  wait(StreamSite::kTick);
+  EXPECT_TRUE(client->ended);
+}
+
+TEST_F(HttpStream, VideoExpiresThoughNoneFollowsIt) {
+  add({10, 11, 12});
+  wait(6s);
+  const auto client = open("from=11");
+  add({13, 1020});
+  EXPECT_THAT(client->segments, ElementsAre(1020));
+}
+
+TEST_F(HttpStream, AStandbySendsViewersToItsPartnerAndResumesTheirsWhenItTakesOver) {
+  site_.set_route({.partners = {"http://partner/"}});
+  const auto client = open();
+  site_.set_standing_by(true);
+  EXPECT_TRUE(client->ended);
+  EXPECT_THAT(client->farewell, HasSubstr("http://partner/"));
+  EXPECT_EQ(open()->response.status, 503);
+  site_.set_standing_by(false);
+  const auto handed_over = open("from=13");
+  add({13, 14});
+  EXPECT_THAT(handed_over->segments, ElementsAre(13, 14));
+}
+
+TEST_F(HttpStream, AnEdgeThatHasJustJoinedSendsOnThoseWhoNeedThePast) {
+  site_.set_route({.shards = {Address::loopback(1)}, .edges = {"https://other.example/"}});
+  add({10, 11});
+  EXPECT_THAT(open("from=3")->response.body, HasSubstr("https://other.example/"));
+  EXPECT_EQ(open("from=11")->response.status, 200);
+  EXPECT_EQ(open()->response.status, 200);
+  wait(6s);
+  EXPECT_EQ(open("from=3")->response.status, 200);
+}
+
 // Rungs of 2,000 and 1,000 kbit/s. The high one has a piece for each segment, and the low one for every two.
 class HttpLadder : public HttpStream {
  protected:

@@ -1,5 +1,7 @@
 #include "edge/http/hls.h"
 
+#include "edge/http/hls_master.h"
+
 namespace mixcast {
 namespace {
 
@@ -22,9 +24,10 @@ void Hls::add(const Segment& segment) {
   if (segment.keyframe || known.empty() || known == tables_.tables().streams()) announced_ = tables_;
   if (segment.chunk && segment.chunk->begins) begin(segment);
   cues_.add(segment.media);
+  has_had_captions_ = has_had_captions_ || has_captions(segment.media);
   const Bytes media = filler_.pass(with_audio);
   if (open_) append(media);
-  last_born_ = segment.born;
+  if (!skips_.is_undecided()) last_born_ = segment.born;
   last_id_ = segment.id;
 }
 
@@ -39,6 +42,7 @@ void Hls::end_before(std::optional<SegmentId> end) {
 }
 
 void Hls::begin(const Segment& first) {
+  if (broken_) playlist_.expect_skip(*first.chunk);
   open_ = HlsChunk{.name = fmt::format("{}.ts", first.id),
                    .mark = *first.chunk,
                    .follows_skip = std::exchange(broken_, false)};

@@ -16,6 +16,9 @@ namespace mixcast {
 // ever comes twice.
 class Hls {
  public:
+  Hls() = default;
+  explicit Hls(std::shared_ptr<HlsBreaks> of_ladder) : playlist_(std::move(of_ladder)) {}
+
   void add(const Segment& segment);
   // For a server that has had the event's last segment.
   void end();
@@ -27,6 +30,7 @@ class Hls {
   [[nodiscard]] std::vector<HlsChunk> listed() const { return playlist_.listed(); }
   // Whether a player can start with it.
   [[nodiscard]] bool is_playable() const { return playlist_.is_playable(); }
+  [[nodiscard]] bool has_had_captions() const { return has_had_captions_; }
   // How long the listed chunks play.
   [[nodiscard]] Duration listed_length() const { return playlist_.listed_length(); }
   // Null if it is not in the window.
@@ -44,6 +48,7 @@ class Hls {
   HlsPlaylist playlist_;
   std::optional<HlsChunk> open_;
   bool broken_ = true;  // Something is missing since the last chunk.
+  bool has_had_captions_ = false;
   SkipFinder skips_;
   HlsCues cues_;
   AudioSlot audio_slot_;

@@ -32,9 +32,7 @@ void HlsCues::add(ByteView media) {
   for (const TsPacket packet : ts_packets(media)) {
     const ElementaryStream* track = reader_.tables().find(packet.pid());
     if (track != nullptr && packet.pid() == reader_.video_pid() && packet.dts()) {
-      last_pts_ = pes_get_pts(packet.payload().data());
-      if (!first_pts_) first_pts_ = last_pts_;
-      for (Cue& cue : std::exchange(untimed_, {})) note(std::move(cue));
+      note_picture(pes_get_pts(packet.payload().data()), *packet.dts());
     }
     const bool is_cue = track != nullptr && carries_cues(*track);
     if (!is_cue && !reader_.tables().is_table(packet)) continue;
@@ -47,6 +45,16 @@ void HlsCues::add(ByteView media) {
   }
 }
 
+void HlsCues::note_picture(std::int64_t pts, std::int64_t dts) {
+  last_pts_ = pts;
+  if (ticks_between(std::exchange(last_dts_, dts).value_or(dts), dts) < -kTsTicksPerSecond) {
+    std::erase_if(known_, [](const Known& each) { return !each.date; });
+    for (Known& each : known_) each.precedes_jump = true;
+  }
+  if (!first_pts_) first_pts_ = pts;
+  for (Cue& cue : std::exchange(untimed_, {})) note(std::move(cue));
+}
+
 void HlsCues::note(Cue cue) {
   const std::int64_t time = cue.pts.value_or(last_pts_.value_or(0));
   if (cue.kind == Cue::Kind::kCancel) {
@@ -57,7 +65,7 @@ void HlsCues::note(Cue cue) {
   // SCTE-35 is sent several times, in case a packet is lost.
   const auto is_same = [&](const Known& each) {
     const Duration apart = abs(from_ticks(ticks_between(each.time, time)));
-    return each.bytes == cue.bytes && (cue.pts ? apart == 0s : apart < kLatest);
+    return !each.precedes_jump && each.bytes == cue.bytes && (cue.pts ? apart == 0s : apart < kLatest);
   };
   if (std::ranges::any_of(known_, is_same)) return;
   if (known_.size() == kMostKnown) {

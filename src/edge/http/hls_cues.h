@@ -32,8 +32,10 @@ class HlsCues {
     std::int64_t time = 0;
     std::optional<EventTime> date;  // Once it is listed.
     bool has_ended = false;
+    bool precedes_jump = false;  // Of the timestamps.
   };
 
+  void note_picture(std::int64_t pts, std::int64_t dts);
   void note(Cue cue);
   [[nodiscard]] DateRange describe(const Known& cue, EventTime date);
 
@@ -41,6 +43,7 @@ class HlsCues {
   bool has_track_ = false;
   std::optional<std::int64_t> first_pts_;
   std::optional<std::int64_t> last_pts_;
+  std::optional<std::int64_t> last_dts_;
   std::vector<Cue> untimed_;  // Until the next picture.
   std::deque<Known> known_;
 };

@@ -55,7 +55,7 @@ void HlsLadder::unpack(Instant now, const Body& piece, Feed& feed) {
 
 void HlsLadder::advance(bool is_over) {
   for (auto& [number, feed] : feeds_) {
-    if (number <= ladder_.size()) advance(feed, rungs_[ladder_[number - kTopRung].name], is_over);
+    if (number <= ladder_.size()) advance(feed, rung_named(ladder_[number - kTopRung].name), is_over);
     // A rung's name may come after its first pieces.
     while (!feed.waiting.empty() && feed.waiting.back().born - feed.waiting.front().born > kMaxDelay)
       feed.waiting.pop_front();
@@ -117,9 +117,11 @@ std::optional<std::string> HlsLadder::master() {
   std::vector<HlsVariant> variants;
   std::size_t most = 0;
   for (const RungInfo& rung : ladder_) {
-    std::vector<HlsChunk> chunks = rungs_[rung.name].listed();
+    const Hls& hls = rung_named(rung.name);
+    std::vector<HlsChunk> chunks = hls.listed();
     most = std::max(most, chunks.size());
-    if (chunks.size() >= kLeastHlsChunks) variants.push_back({rung.name, std::move(chunks)});
+    if (chunks.size() >= kLeastHlsChunks)
+      variants.push_back({rung.name, std::move(chunks), std::nullopt, hls.has_had_captions()});
   }
   if (variants.size() < ladder_.size() && most < kLeastHlsChunks + kAwaitedChunks) return std::nullopt;
   std::uint32_t newest = 0;

@@ -44,6 +44,9 @@ class HlsLadder {
   // `is_over`: no more marks will come.
   void advance(bool is_over);
   void advance(Feed& feed, Hls& hls, bool is_over);
+  [[nodiscard]] Hls& rung_named(const std::string& name) {
+    return rungs_.try_emplace(name, breaks_).first->second;
+  }
   // Null if the path is in no rung's folder.
   [[nodiscard]] const Hls* rung_at(std::string_view path) const;
   [[nodiscard]] std::optional<std::string> master();
@@ -54,6 +57,7 @@ class HlsLadder {
   bool is_on_ = false;
   EventTime newest_;
   std::map<Rung, Feed> feeds_;
+  std::shared_ptr<HlsBreaks> breaks_ = std::make_shared<HlsBreaks>();
   std::map<std::string, Hls, std::less<>> rungs_;  // By name.
   // Of the latest switch points. An empty version carries no mark, so its rung takes another's.
   std::map<SegmentId, std::optional<ChunkMark>> marks_;

@@ -4,6 +4,8 @@
 #include <bitstream/mpeg/psi/pmt.h>
 #include <fmt/format.h>
 
+#include <cstring>
+
 #include "base/crypto/crypto.h"
 #include "media/stream_reader.h"
 
@@ -51,7 +53,7 @@ Contents contents_of(const std::string& chunk) {
   std::map<int, Bytes> frames;
   for (const TsPacket packet : ts_packets(bytes_of(chunk))) {
     for (AccessUnit& unit : reader.add(packet).finished) {
-      contents.captions |= !std::ranges::search(unit.bytes, kCaptionsPrefix).empty();
+      contents.captions |= has_captions(unit.bytes);
       frames[unit.pid] = std::move(unit.bytes);
     }
   }
@@ -124,12 +126,18 @@ Bytes pmt_of(const ProgramMap& program, const ElementaryStream& track) {
 
 }  // namespace
 
+bool has_captions(ByteView video) {
+  return !video.empty() &&
+         memmem(video.data(), video.size(), kCaptionsPrefix.data(), kCaptionsPrefix.size()) != nullptr;
+}
+
 std::optional<std::string> master_playlist(const std::vector<HlsVariant>& variants) {
   std::string audio;
   std::string captions;
   std::string streams;
   for (const HlsVariant& variant : variants) {
-    const Contents contents = contents_of(*variant.chunks.back().media);
+    Contents contents = contents_of(*variant.chunks.back().media);
+    contents.captions |= variant.has_captions;
     if (!contents.picture) continue;
     const bool is_split = contents.audio.size() > 1;
     if (is_split && audio.empty()) audio = audio_renditions(variant.folder, contents.audio);

@@ -11,7 +11,10 @@ struct HlsVariant {
   std::string folder;
   std::vector<HlsChunk> chunks;  // Those that its playlist lists. Not empty.
   std::optional<Rate> average;   // Of all its chunks, if only the densest is given.
+  bool has_captions = false;     // In any chunk so far.
 };
+
+[[nodiscard]] bool has_captions(ByteView video);
 
 // A master playlist (RFC 8216, 4.3.4) of these variants, which have the same audio. With several audio
 // tracks, each track is a rendition of its own, in FOLDER/PID/. Nothing if no variant has video.

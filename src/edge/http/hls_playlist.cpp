@@ -12,10 +12,17 @@ constexpr std::size_t kMostRanges = 256;
 
 }  // namespace
 
+void HlsPlaylist::expect_skip(const ChunkMark& mark) {
+  if (!chunks_.empty()) breaks_->before.insert(mark.sequence);
+  if (std::ssize(breaks_->before) > kMostGaps) breaks_->before.erase(breaks_->before.begin());
+}
+
 void HlsPlaylist::add(HlsChunk chunk) {
   set_target(target_duration_for(chunk.length));
   fill_up_to(chunk.mark);
-  chunks_.push_back(number(std::move(chunk)));
+  const Entry& entry = chunks_.emplace_back(number(std::move(chunk)));
+  if (const std::int64_t lead = entry.discontinuities - entry.mark.discontinuities; lead > breaks_->lead)
+    std::tie(breaks_->lead, breaks_->lead_since) = std::pair{lead, entry.sequence};
   slide();
 }
 
@@ -72,7 +79,8 @@ void HlsPlaylist::fill_up_to(const ChunkMark& next) {
     gap.media = nullptr;
     gap.length = 1ms;
     gap.date.reset();
-    gap.after_break = next.discontinuities > gap.discontinuities + 1;
+    gap.after_break =
+        next.discontinuities > gap.discontinuities + 1 || breaks_->before.contains(gap.sequence);
     gap.discontinuities += gap.after_break ? 1 : 0;
     chunks_.push_back(std::move(gap));
   }
@@ -81,11 +89,15 @@ void HlsPlaylist::fill_up_to(const ChunkMark& next) {
 // Its numbers are the origin's, as far as this playlist's own past allows.
 HlsPlaylist::Entry HlsPlaylist::number(HlsChunk chunk) const {
   const ChunkMark mark = chunk.mark;
-  Entry entry{std::move(chunk), mark.sequence, mark.discontinuities};
+  const std::int64_t lead = mark.sequence >= breaks_->lead_since ? breaks_->lead : 0;
+  Entry entry{std::move(chunk), mark.sequence, mark.discontinuities + lead};
   if (chunks_.empty()) return entry;
   const Entry& last = chunks_.back();
   const bool jumps = entry.sequence > last.sequence + 1;
-  entry.after_break = jumps || entry.follows_skip || mark.discontinuities != last.mark.discontinuities;
+  entry.after_break = jumps || entry.follows_skip || mark.discontinuities != last.mark.discontinuities ||
+                      breaks_->before.contains(mark.sequence);
+  // It has learned too late of another rung's skip.
+  entry.after_break |= last.discontinuities - last.mark.discontinuities < lead && lead > 0;
   entry.sequence = std::max(entry.sequence, last.sequence + 1);
   entry.discontinuities =
       std::max(jumps ? entry.discontinuities : 0, last.discontinuities + (entry.after_break ? 1 : 0));

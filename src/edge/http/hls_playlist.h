@@ -3,6 +3,7 @@
 #include <deque>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "base/segment.h"
@@ -22,6 +23,13 @@ struct HlsChunk {
   std::optional<EventTime> date;  // Only in a stream with cues.
 };
 
+// What a ladder's playlists share, so that a chunk has one discontinuity number in all (RFC 8216, 6.2.4).
+struct HlsBreaks {
+  std::set<std::int64_t> before;  // The latest chunks before which any rung lacks something.
+  std::int64_t lead = 0;          // How far any has come ahead of the origin's discontinuity number.
+  std::int64_t lead_since = 0;    // The chunk from which that holds.
+};
+
 // A live media playlist (RFC 8216) that lists chunks under the origin's numbers.
 //
 // A playlist's numbers are consecutive. So a chunk that this server has missed is listed as a gap
@@ -29,6 +37,11 @@ struct HlsChunk {
 // replace the old.
 class HlsPlaylist {
  public:
+  explicit HlsPlaylist(std::shared_ptr<HlsBreaks> breaks = std::make_shared<HlsBreaks>())
+      : breaks_(std::move(breaks)) {}
+
+  // As a chunk begins that follows a skip, so that the other rungs know before they list theirs.
+  void expect_skip(const ChunkMark& mark);
   // The origin's. It never falls.
   void set_target(std::chrono::seconds target) { target_ = std::max(target_, target); }
   void add(HlsChunk chunk);
@@ -57,6 +70,7 @@ class HlsPlaylist {
   void slide();
   [[nodiscard]] Duration length_of(std::size_t from, std::size_t to) const;
 
+  std::shared_ptr<HlsBreaks> breaks_;
   std::deque<Entry> chunks_;
   std::deque<DateRange> ranges_;
   std::size_t first_listed_ = 0;

@@ -55,6 +55,7 @@ http::Response NetSite::respond(Instant now, std::string_view path) {
 }
 
 http::Response NetSite::Shelf::respond(Instant now, const safety::Object& object) {
+  if (now - last_new > kMaxDelay) segments.clear();
   const auto body =
       object.is_start() ? shared_start(now) : std::make_shared<const std::string>(run_of(object));
   if (!body->empty()) {

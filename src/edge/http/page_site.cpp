@@ -9,6 +9,15 @@ namespace mixcast {
 constexpr Duration kPlayerGone = 15s;
 constexpr std::size_t kMaxPlayers = 100'000;
 
+namespace {
+
+// An open run must not serve what was published for ticket holders.
+bool begins_afresh(const Beacon& last, const Beacon& next) {
+  return (last.end && !next.end) || (last.tickets && !next.tickets);
+}
+
+}  // namespace
+
 PageSite::PageSite(const ChannelId& channel, DoorSocket doors)
     : channel_(channel),
       folder_(fmt::format("/{}/", to_hex(channel))),
@@ -32,18 +41,56 @@ void PageSite::offer_past(std::shared_ptr<past::Source> source) {
 }
 
 void PageSite::set_event(const std::optional<EventState>& event) {
+  if (event && event_ && begins_afresh(event_->beacon.beacon, event->beacon.beacon)) {
+    forget_event();
+    first_ = event->beacon.beacon.first_segment;
+  }
   stream_.set_event(event);
   if (!event) return;
-  const Beacon& beacon = event->beacon.beacon;
-  if (std::exchange(has_seen_end_, beacon.end.has_value()) && !has_seen_end_) restart_hls();
-  hls_.set_ladder(event->level.ladder);
-  hls_.set_entry({!beacon.tickets, event->secrets ? std::optional{event->secrets->issuer()} : std::nullopt});
+  event_ = event;
+  tell_hls(*event);
   if (event->secrets) hls_door_.set_secrets(*event->secrets);
   if (past_) past_->set_event(*event);
   if (event->secrets) doors_.exchange(host_now());
 }
 
+void PageSite::tell_hls(const EventState& event) {
+  const Beacon& beacon = event.beacon.beacon;
+  hls_.set_ladder(event.level.ladder);
+  hls_.set_entry({!beacon.tickets, event.secrets ? std::optional{event.secrets->issuer()} : std::nullopt});
+}
+
+void PageSite::forget_event() {
+  stream_.forget_event();
+  restart_hls();
+  event_.reset();
+  event_id_ = 0;
+}
+
+void PageSite::add(Instant now, const Body& body) {
+  if (body.header().id < first_) return;
+  hls_is_stale_ = hls_is_stale_ && body.header().size == 0;
+  stream_.add(now, body);
+  hls_.add(now, body);
+}
+
+void PageSite::show(const ViewerEvent& event) {
+  if (const auto* played = std::get_if<Played>(&event); played == nullptr || played->segment.id >= first_)
+    hls_.show(event);
+}
+
+void PageSite::set_standing_by(bool stands_by) {
+  stream_.set_standing_by(stands_by);
+  hls_is_stale_ = hls_is_stale_ || stands_by;
+}
+
 void PageSite::describe(const PageDetails& details) {
+  // To an edge that has missed the End, the beacons show only a restart. Its streams' video has expired.
+  if (event_id_ != 0 && details.event > event_id_ && event_ && !has_seen_end()) {
+    restart_hls();
+    tell_hls(*event_);
+  }
+  event_id_ = std::max(event_id_, details.event);
   poster_ = details.poster;
   // A new poster must not come from a browser's cache.
   description_.update({{"title", details.title},
@@ -82,6 +129,9 @@ http::Response PageSite::respond(const http::Request& request) {
 }
 
 http::Response PageSite::serve_hls(const http::Request& request) {
+  if (request.path.ends_with(kHlsPlaylistName) ? !event_ || hls_is_stale_
+                                               : !event_ && request.path.ends_with(".ts"))
+    return {.status = 503, .body = "this server has no live video\n", .cache = "no-store"};
   http::Response response = hls_.respond(host_now(), wall_clock(), request);
   if (response.status == 200 && hls_players_.size() < kMaxPlayers)
     hls_players_[{request.from.ip}] = host_now();

@@ -32,8 +32,13 @@ class PageSite {
   [[nodiscard]] http::Response serve_hls(const http::Request& request);
   // One of the page's own, which are the same for every channel.
   [[nodiscard]] static http::Response serve_file(const std::string& path);
-  // A playlist that has ended cannot go on.
-  void restart_hls();
+  // Each verified segment or piece, and what a viewer makes of them.
+  void add(Instant now, const Body& body);
+  void show(const ViewerEvent& event);
+  // While a partner publishes in this origin's place.
+  void set_standing_by(bool stands_by);
+  // Drops all live video, and serves none until the next set_event(). That calls it for each new event.
+  void forget_event();
 
   // "/CHANNEL/". Only those who have the link know it.
   [[nodiscard]] const std::string& folder() const { return folder_; }
@@ -42,12 +47,15 @@ class PageSite {
   [[nodiscard]] StreamSite& stream() { return stream_; }
   [[nodiscard]] HlsSite& hls() { return hls_; }
   [[nodiscard]] int hls_players() const { return static_cast<int>(hls_players_.size()); }
-  [[nodiscard]] bool has_seen_end() const { return has_seen_end_; }
+  [[nodiscard]] bool has_seen_end() const { return event_ && event_->beacon.beacon.end; }
   [[nodiscard]] DoorSocket& doors() { return doors_; }
   // Null unless it is offered.
   [[nodiscard]] past::Site* past() { return past_.get(); }
 
  private:
+  void restart_hls();
+  void tell_hls(const EventState& event);
+
   ChannelId channel_;
   std::string folder_;
   nlohmann::json description_ = nlohmann::json::object();
@@ -56,7 +64,10 @@ class PageSite {
   HlsSite hls_{channel_, fresh_seed()};
   tracking::Door hls_door_{real_crypto(), channel_, true, fresh_seed()};
   std::map<Address, Instant> hls_players_;  // By IP address, since HLS tells no two apart.
-  bool has_seen_end_ = false;
+  std::optional<EventState> event_;         // The last that was known.
+  std::uint32_t event_id_ = 0;              // As in PageDetails.
+  SegmentId first_ = 0;                     // Lower numbers are an earlier event's.
+  bool hls_is_stale_ = false;               // A partner has published since its last segment.
   DoorSocket doors_;
   std::unique_ptr<past::Site> past_;
 };

@@ -26,7 +26,8 @@ struct RelaySite::Site {
   std::atomic<Instant> replay_heard = kLongAgo;  // When an origin last offered one.
 
   http::Response respond(const http::Request& request) {
-    if (is_closed && !request.path.starts_with(StreamSite::kRoot)) return http::not_found();
+    if (is_closed && !request.path.starts_with(StreamSite::kRoot))
+      return {.status = 503, .body = "this server is stopping\n"};
     if (request.path.starts_with(NetSite::kRoot)) return net.respond(host_now(), request.path);
     if (auto own = page.respond(request); own.status != 404 || request.path.starts_with(StreamSite::kRoot) ||
                                           request.path.starts_with(page.folder()) ||
@@ -88,7 +89,7 @@ void RelaySite::attach(ViewerOptions& relay) {
   relay.on_started = [this](Viewer& viewer) { relay_ = &viewer; };
   relay.on_event = [this, also = relay.on_event](const ViewerEvent& event) {
     if (!std::holds_alternative<Decoded>(event))
-      server_->http().post([site = site_, event] { site->page.hls().show(event); });
+      server_->http().post([site = site_, event] { site->page.show(event); });
     if (also) also(event);
   };
   relay.on_verified = [this, also = relay.on_verified](const HeldSegment& segment) {
@@ -156,7 +157,7 @@ void RelaySite::end_streams() {
 void RelaySite::set_edition(Edition edition) {
   server_->http().post([site = site_, edition] {
     site->set_edition(edition);
-    if (!site->page.has_seen_end() || (edition != 0 && !has_ended(edition))) site->page.restart_hls();
+    if (!site->page.has_seen_end() || (edition != 0 && !has_ended(edition))) site->page.forget_event();
   });
 }
 
@@ -170,8 +171,7 @@ StreamSite::Stats RelaySite::stats() const {
 void RelaySite::add(const Body& body) {
   server_->http().post([site = site_, body, event = relay_->trackers().event_state(host_now())] {
     site->set_event(event);
-    site->stream.add(host_now(), body);
-    site->page.hls().add(host_now(), body);
+    site->page.add(host_now(), body);
     if (body.header().size != 0) site->net.add(host_now(), body, event ? event->secrets : std::nullopt);
   });
   server_->http().ask_again();

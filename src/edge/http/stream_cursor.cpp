@@ -8,9 +8,19 @@ constexpr Duration kSkew = 250ms;
 
 }  // namespace
 
+Cursor Cursor::awaiting(SegmentId next, Rung rung) {
+  Cursor cursor{next, rung};
+  cursor.awaits_ = true;
+  return cursor;
+}
+
 const Window::Entry* Cursor::take(Instant now, const Windows& windows, Rung wanted) {
+  if (const Window::Entry* first = awaits_ ? windows[*rung_].find(next_) : nullptr;
+      first && first->id > next_)
+    *this = Cursor{next_};
   const Window::Entry* entry = peek(now, windows, wanted);
   if (entry == nullptr) return nullptr;
+  awaits_ = false;
   next_ = entry->end;
   rung_ = entry->body->rung();
   return entry;

@@ -14,6 +14,8 @@ class Cursor {
   explicit Cursor(SegmentId next = 0) : next_(next) {}
   // For a client that has what came before in that rung.
   Cursor(SegmentId next, Rung rung) : next_(next), rung_(rung) {}
+  // The same if that very segment comes. If a later one does, it begins with a keyframe.
+  [[nodiscard]] static Cursor awaiting(SegmentId next, Rung rung);
 
   // What to send next, on the way to the `wanted` rung. Null if nothing is due.
   [[nodiscard]] const Window::Entry* take(Instant now, const Windows& windows, Rung wanted);
@@ -23,6 +25,7 @@ class Cursor {
 
   SegmentId next_;
   std::optional<Rung> rung_;
+  bool awaits_ = false;
 };
 
 }  // namespace mixcast::stream

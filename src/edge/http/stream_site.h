@@ -21,7 +21,8 @@ class StreamSite {
   struct Route {
     std::vector<Address> shards;  // Each stream is told of one, in turn.
     std::vector<std::string> edges;
-    std::optional<Rung> base;  // Of those shards. By default the origin's.
+    std::optional<Rung> base;           // Of those shards. By default the origin's.
+    std::vector<std::string> partners;  // An origin's. Streams are told of them after the edges.
   };
   struct Stats {
     int streams = 0;
@@ -38,6 +39,10 @@ class StreamSite {
 
   // Without one, nobody is served.
   void set_event(const std::optional<EventState>& event);
+  // Sends all viewers away, and drops all video.
+  void forget_event();
+  // While a partner publishes in this origin's place, viewers are sent on.
+  void set_standing_by(bool stands_by);
   void set_route(Route route);
   // What all streams together may take. It turns newcomers away, and ends no stream.
   // Those who cannot reach the mesh are let in beyond that, while all streams fit in `for_confined`.
@@ -92,13 +97,21 @@ class StreamSite {
   void send(const Client& client, const stream::Frame& frame);
   void send_to_all(const stream::Frame& frame);
   void dismiss(ClientId id, const http::Response& why);
+  void dismiss_all(const http::Response& why);
   void release(Instant now);
+  [[nodiscard]] std::vector<std::string> other_servers() const;
+  [[nodiscard]] tl::expected<stream::Cursor, http::Response> read_cursor(
+      Instant now, const http::Request& request, const stream::Rungs::Wish& wish) const;
   [[nodiscard]] stream::Frame route_frame();
   [[nodiscard]] http::Response refusal(int status, std::string_view reason, std::string_view message) const;
   [[nodiscard]] http::Response refusal(ticket::Flaw flaw) const {
     return refusal(403, "ticket", reason_for(flaw));
   }
   [[nodiscard]] http::Response full() const { return refusal(503, "full", "this server is full"); }
+  [[nodiscard]] http::Response no_event() const { return refusal(503, "waiting", "no event is on"); }
+  [[nodiscard]] http::Response standing_by() const {
+    return refusal(503, "waiting", "this server is the standby");
+  }
 
   const Crypto* crypto_;
   Seed seed_;
@@ -121,6 +134,8 @@ class StreamSite {
   FairRate backlogs_{1, 3s};  // In bytes. Otherwise a client that kept starting would draw many streams.
   Stats stats_;
   bool draining_ = false;
+  bool stands_by_ = false;
+  Instant joined_ = kNever;  // The event.
 };
 
 }  // namespace mixcast

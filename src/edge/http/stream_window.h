@@ -25,14 +25,15 @@ class Window {
   void add(Instant now, const Body& body);
   // Those whose turn has come since the last call.
   [[nodiscard]] std::vector<Entry> release(Instant now);
+  [[nodiscard]] bool is_empty() const { return expired_ == released_.size(); }
   // Whether a stream can go on from that segment.
   [[nodiscard]] bool reaches_back_to(SegmentId id) const {
-    return !released_.empty() && id >= released_.front().id;
+    return !is_empty() && id >= released_[expired_].id;
   }
   // Where a joiner looks for its first keyframe.
   [[nodiscard]] SegmentId start(EventTime time, Duration most_age = Duration::min()) const;
-  // The first entry with that segment or a later one, and the first keyframe from there on. Null if none has
-  // come.
+  // The first entry with that segment or a later one, and the first keyframe or end from there on. Null if
+  // none has come.
   [[nodiscard]] const Entry* find(SegmentId id) const;
   [[nodiscard]] const Entry* find_keyframe(SegmentId id) const;
 
@@ -42,6 +43,7 @@ class Window {
   std::map<SegmentId, Entry> waiting_;  // By serial.
   std::optional<SegmentId> last_serial_;
   std::deque<Entry> released_;
+  std::size_t expired_ = 0;  // So many of those are too old for any stream.
   RepeatFilter sent_;
 };
 

@@ -4,12 +4,13 @@
 
 namespace mixcast::past {
 
-Result<std::unique_ptr<DiskCache>> DiskCache::open(const Path& folder, std::uint64_t most_bytes) {
+Result<std::unique_ptr<DiskCache>> DiskCache::open(const Path& folder, std::uint64_t most_bytes,
+                                                   double share) {
   Fd ring{::open(folder.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600)};
   if (!ring) return fail_errno("cannot make a file in {}", folder.string());
   std::error_code unlimited;
-  const std::uint64_t capacity =
-      std::min(most_bytes, std::filesystem::space(folder, unlimited).available / 2);
+  const auto free = static_cast<double>(std::filesystem::space(folder, unlimited).available);
+  const std::uint64_t capacity = std::min(most_bytes, static_cast<std::uint64_t>(free * share / 2));
   return std::unique_ptr<DiskCache>{new DiskCache{std::move(ring), capacity}};
 }
 

@@ -15,7 +15,8 @@ namespace mixcast::past {
 class DiskCache {
  public:
   // It takes at most half of the room that is free in `folder` now.
-  static Result<std::unique_ptr<DiskCache>> open(const Path& folder, std::uint64_t most_bytes);
+  static Result<std::unique_ptr<DiskCache>> open(const Path& folder, std::uint64_t most_bytes,
+                                                 double share = 1);
 
   // A write that fails only costs a later miss.
   void put(const std::string& name, std::string_view file);

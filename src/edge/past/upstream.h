@@ -11,6 +11,7 @@ struct UpstreamOptions {
   bool are_guessed = false;
   Path cache_folder = "/var/tmp";
   std::uint64_t cache_mb = 50'000;
+  double share = 1;  // This stage's, of the disk.
 };
 
 // If it names none: where `broadcast` has its web server by default, for each of a link's trackers.

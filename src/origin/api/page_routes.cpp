@@ -17,7 +17,7 @@ http::Response change_poster(const Call& call, const SharedPoster& poster) {
 }  // namespace
 
 json describe_page(const Snapshot& now) {
-  const auto& [title, starts_at, poster, past_port] = now.page;
+  const auto& [title, starts_at, poster, past_port, event] = now.page;
   return {{kTitle, title},
           {kStartsAt, starts_at.empty() ? json() : json(starts_at)},
           {kPoster,

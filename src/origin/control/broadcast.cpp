@@ -78,7 +78,10 @@ class Director {
   void connect_standby(OriginOptions& origin) {
     origin.take_request = [&](Term term) { return controls_.orders.take_request(term); };
     origin.api_progress = [&] { return standby::ApiProgress{controls_.store->now()->settings.key_version}; };
-    origin.on_horizon = [&](const Horizon& horizon) { page_.set_horizon(horizon); };
+    origin.on_standing = [&](const Horizon& horizon, bool partner_acts) {
+      page_.set_horizon(horizon);
+      page_.set_standing_by(partner_acts);
+    };
     origin.on_standby = [&](const standby::Status& status) {
       stocktaker_.note(status);
       if (!rests_) room_.update(status);
@@ -150,6 +153,7 @@ class Director {
     const auto now = controls_.store->now();
     page_.describe(now->page);
     PageDetails shown = now->page;
+    shown.event = event_number();
     if (page_.has_begun()) shown.starts_at.clear();
     if (options_.page.past.window > 0s && options_.page.web.listen) shown.past_port = page_.port();
     tracker.revoke_edges(now->settings.revoked_edges);
@@ -291,7 +295,7 @@ Result<> run_event(Station& station, const std::vector<Address>& trackers, const
   const BroadcastOptions& options = station.options();
   const Identity& identity = station.identity();
   WatchPageOptions site = options.page;
-  site.has_partners = !options.origin.standby.partners.empty();
+  site.partners = options.origin.standby.partners;
   site.on_air_at = last_on_air(options.origin.data);
   std::tie(site.past.folder, site.past.key) = std::pair{options.origin.data, identity.key};
   auto page = WatchPage::open(site, options.origin.listen, identity.link, trackers,

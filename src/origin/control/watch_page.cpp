@@ -54,6 +54,17 @@ std::string url_of(const WatchPageOptions& options, const std::string& name, std
   return fmt::format("{}://{}/", options.web.certificate ? "https" : "http", host);
 }
 
+// A partner is taken to be set up like this server. No certificate would be valid for its address.
+std::vector<std::string> sites_of_partners(const WatchPageOptions& options) {
+  std::vector<std::string> urls;
+  if (options.web.certificate || options.url.starts_with("https:")) return urls;
+  for (Address site : options.partners) {
+    if (options.web.listen) site.port = options.web.listen->port;
+    urls.push_back(fmt::format("http://{}/", site.to_string()));
+  }
+  return urls;
+}
+
 // Not every router lets a host reach its own public address.
 Result<DoorSocket> open_doors(const ChannelId& channel, std::vector<Address> trackers,
                               const Address& mesh_port) {
@@ -76,6 +87,8 @@ struct WatchPage::Site {
   PageSite page;
   PageDetails details;
   Instant on_air_at;
+  std::vector<std::string> partners;
+  bool stands_by = false;
   std::atomic<bool> begun = false;
   std::mutex mutex;  // For the next two, which the origin's thread reads.
   StreamSite::Stats stats;
@@ -92,15 +105,15 @@ struct WatchPage::Site {
 
   // The origin publishes in order, so HLS needs no playback to wait for.
   void add(Instant now, const Body& body) {
-    page.stream().add(now, body);
-    page.hls().add(now, body);
+    if (stands_by) return;
+    page.add(now, body);
     if (body.rung() != kWholeStream) return;
-    if (body.header().size == 0) return page.hls().show(Ended{});
+    if (body.header().size == 0) return page.show(Ended{});
     std::deque<ViewerEvent> events;
     Unpacker unpacker{events};
     unpacker.play(now, body, {}, now, SwitchReason::kChoice);
     unpacker.flush(now);
-    for (const ViewerEvent& event : events) page.hls().show(event);
+    for (const ViewerEvent& event : events) page.show(event);
   }
 
   void describe() { page.describe({details.title, begun ? "" : details.starts_at, details.poster}); }
@@ -113,7 +126,7 @@ struct WatchPage::Site {
                                {"interrupted", begun && !news.on_air},
                                {"open", (!news.ended && !news.closing) || news.next_is_on},
                                {"ended", news.ended && !news.next_is_on}});
-    page.set_route({.edges = news.edges});
+    page.set_route({.edges = news.edges, .partners = partners});
   }
 
   void tick(Instant now) {
@@ -130,10 +143,11 @@ Result<WatchPage> WatchPage::open(const WatchPageOptions& options, const Address
   if (!doors) return fail("{}", doors.error());
   const std::shared_ptr<Site> site{
       new Site{.page{event.channel, std::move(*doors)}, .details = details, .on_air_at = options.on_air_at}};
+  site->partners = sites_of_partners(options);
   site->page.description()["fallbacks"] = options.fallbacks;
   if (options.past.window > 0s) {
     site->archive = past::make_archive_source(options.past, wall_clock());
-    if (options.has_partners) site->archive->set_horizon(Horizon::unknown());
+    if (!options.partners.empty()) site->archive->set_horizon(Horizon::unknown());
     site->page.offer_past(site->archive);
     site->page.description()["rewind"] = nlohmann::json::object();
   }
@@ -197,6 +211,11 @@ void WatchPage::set_event(const std::optional<EventState>& event) {
 void WatchPage::add(const Body& body) {
   server_.post([site = site_, body] { site->add(host_now(), body); });
   server_.ask_again();
+}
+
+void WatchPage::set_standing_by(bool stands_by) {
+  if (std::exchange(stands_by_, stands_by) == stands_by) return;
+  server_.post([site = site_, stands_by] { site->page.set_standing_by(site->stands_by = stands_by); });
 }
 
 void WatchPage::set_horizon(const Horizon& horizon) {

@@ -18,7 +18,7 @@ struct WatchPageOptions {
   std::vector<std::string> fallbacks;  // The URLs of relays' sites.
   std::string safety_net;              // The URL of one, or of a CDN in front of it.
   Instant on_air_at = kLongAgo;        // When the event was last on the air, before this process began.
-  bool has_partners = false;
+  std::vector<Address> partners;       // Their UDP ports.
   past::ArchiveOptions past;
 };
 
@@ -55,6 +55,8 @@ class WatchPage {
   [[nodiscard]] bool has_begun() const;
   void set_event(const std::optional<EventState>& event);
   void add(const Body& body);
+  // Whether a partner publishes in its place.
+  void set_standing_by(bool stands_by);
   void set_horizon(const Horizon& horizon);
   // As of a moment ago.
   [[nodiscard]] StreamSite::Stats stream_stats() const;
@@ -72,6 +74,7 @@ class WatchPage {
   std::shared_ptr<Site> site_;
   http::Server server_;
   std::string link_;
+  bool stands_by_ = false;
 };
 
 }  // namespace mixcast

@@ -86,6 +86,11 @@ class Member {
   // Whether it and its partners have each other's kept input.
   void note_input_copied(bool copied) { input_is_copied_ = copied; }
   [[nodiscard]] Status status(Instant now) const;
+  // Whether it stands by for a partner that acts.
+  [[nodiscard]] bool is_relieved(Instant now) const {
+    return state().role == Role::kStandby &&
+           find(now, [](const State& each) { return each.acts(); }) != nullptr;
+  }
   [[nodiscard]] const Horizon& horizon() const { return horizon_; }
 
   [[nodiscard]] Election& election() { return election_; }

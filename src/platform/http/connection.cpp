@@ -77,10 +77,7 @@ Task Connection::sleep_until(Instant time) {
   co_await bell_.async_wait(asio::redirect_error(asio::use_awaitable, rung));
 }
 
-void Connection::make_lasting() {
-  lasting_ = true;
-  socket_.set_option(tcp::socket::send_buffer_size{kSendBufferBytes});
-}
+void Connection::make_lasting() { lasting_ = true; }
 
 void Connection::close() {
   boost::system::error_code ignored;

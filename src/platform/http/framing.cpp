@@ -88,6 +88,7 @@ std::string format_head(const Response& response, std::span<const Header> header
   if (!response.location.empty()) head.set("Location", response.location);
   if (response.gzipped) head.set("Content-Encoding", "gzip");
   for (const auto& [name, value] : headers) head.set(name, value);
+  if (response.status != 200) head.set("Cache-Control", "no-store");
   if (!response.cache.empty()) head.set("Cache-Control", response.cache);
   for (const auto& [name, value] : response.fields) head.set(name, value);
   head.keep_alive(keep_alive);

@@ -110,12 +110,11 @@ Worker::Worker(Service& service, int max_connections)
 // viewer behind it, and gives way only to a site that holds fewer.
 void Worker::adopt(tcp::socket socket, const Address& caller) {
   const Address site{caller.ip};
-  const bool needs_own_place = !places_.has_room_for(site) && (*places_.next_to_go())->is_lasting();
-  const auto own =
-      needs_own_place ? places_.next_to_go_at(site, std::not_fn(&Connection::is_lasting)) : std::nullopt;
-  if (needs_own_place && !own) return;
+  const bool would_cut_stream = places_.is_full() && (*places_.next_to_go())->is_lasting();
+  Connection* idle = would_cut_stream ? idlest(site) : nullptr;
+  if (would_cut_stream && idle == nullptr && !places_.has_room_for(site)) return;
   if (service_.is_secure && !tls_handshakes_.take(steady_now(), site)) return;
-  if (own && places_.remove(*own)) (*own)->reset();
+  if (idle != nullptr && places_.remove(idle)) idle->reset();
   const auto forget = [this](Connection* ended) {
     places_.remove(ended);
     connections_.erase(ended);
@@ -126,6 +125,18 @@ void Worker::adopt(tcp::socket socket, const Address& caller) {
   connections_.insert(connection.get());
   if (const auto evicted = places_.add(site, connection.get())) (*evicted)->reset();
   asio::co_spawn(context_, converse(std::move(connection)), asio::detached);
+}
+
+// That site's own, or else the one that has waited longest for a request. Null if all are streams.
+Connection* Worker::idlest(const Address& site) const {
+  if (const auto own = places_.next_to_go_at(site, std::not_fn(&Connection::is_lasting))) return *own;
+  Connection* found = nullptr;
+  for (Connection* each : connections_) {
+    if (!each->is_lasting() && (found == nullptr || each->deadline() < found->deadline()) &&
+        places_.contains(each))
+      found = each;
+  }
+  return found;
 }
 
 void Worker::ask_again() {

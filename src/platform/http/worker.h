@@ -41,6 +41,7 @@ class Worker {
   [[nodiscard]] double busy() const { return busy_; }
 
  private:
+  [[nodiscard]] Connection* idlest(const Address& site) const;
   void sweep();
   void measure_cpu();
   Task converse(std::shared_ptr<Connection> connection);
