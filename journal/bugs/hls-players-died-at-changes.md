@@ -8,4 +8,4 @@
 
 **Fix:** The filler leaves out audio that would go back in time. A ladder's playlists share their breaks, and a rung that learns of one too late catches up at its next chunk. A segment that may follow a skip does not lengthen the chunk. Cues from before a step back are no repeats. Captions are remembered for the event.
 
-**Test:** in `relay.HlsChunks`, `AudioThatSilenceHasReplacedIsLeftOutWhenItComesAfterAll`, `ANewEncodersAudioStaysOutOfTheLastOnesChunk` and `AnAbsenceThatEndsWithoutAPictureDoesNotCountAsAChunksLength`; `relay.HlsLadder.AllRungsMarkWhatOneOfThemHasMissed`.
+**Test:** in `relay.HlsChunks`, `AudioThatSilenceHasReplacedIsLeftOutWhenItComesAfterAll`, `ANewEncodersAudioStaysOutOfTheLastOnesChunk` and `AnAbsenceThatEndsWithoutAPictureDoesNotCountAsAChunksLength`; `relay.HlsLadder.AllRungsMarkWhatOneOfThemHasMissed`; `relay.HlsCues.*`.

@@ -110,6 +110,38 @@ std::string version_of(const Bytes& ladder, Rung rung) {
   return {out.begin(), out.end()};
 }
 
+TEST(HlsLadder, ALanguageIsFoundWhateverItsPid) {
+  const Scratch folder;
+  put(folder / "in.ts", encode_ladder());
+  for (const int english : {0, 1}) {
+    run_ffmpeg(folder, fmt::format("-i in.ts -map 0:v:0 -map 0:a -c copy -metadata:s:a:{0} language=eng "
+                                   "-metadata:s:a:{1} language=fra {0}.ts",
+                                   english, 1 - english));
+    const Bytes stream = contents(folder / fmt::format("{}.ts", english));
+    const HlsChunk chunk{.length = 4s};
+    chunk.media->assign(stream.begin(), stream.end());
+    EXPECT_THAT(master_playlist({{.folder = "top", .chunks = {chunk}, .is_live = true}}).value_or(""),
+                HasSubstr("URI=\"top/eng/live.m3u8\""));
+    EXPECT_EQ(pid_of_language(*chunk.media, "eng"), 257 + english);
+  }
+}
+
+TEST(HlsCues, ALoopedClipsCueIsListedEachTime) {
+  const Bytes pat = table_packet(kPatPid, with_crc({0, 0xb0, 13, 0, 1, 0xc1, 0, 0, 0, 1, 0xf0, 0}));
+  const Bytes pmt = table_packet(
+      kPmtPid, with_crc({2,   0xb0, 29,  0,   1,    0xc1, 0, 0,    0xe1, 0,    0xf0, 6, 5,    4,
+                         'C', 'U',  'E', 'I', 0x1b, 0xe1, 0, 0xf0, 0,    0x86, 0xe1, 2, 0xf0, 0}));
+  // A time_signal for tick 65,536.
+  const Bytes cue = table_packet(
+      0x102, with_crc({0xfc, 0x30, 22, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xf0, 5, 6, 0xfe, 0, 1, 0, 0, 0, 0}));
+  HlsCues cues;
+  for (const Duration began : {0s, 3s}) {
+    cues.begin_chunk();
+    cues.add(join({pat, pmt, frame(1, true, 0s), cue, frame(1, false, 40ms), frame(1, false, 2s)}));
+    EXPECT_EQ(cues.finish_chunk(EventTime{began}, 3s).size(), 1);
+  }
+}
+
 TEST(HlsLadder, TheMasterPlaylistTellsUnnamedTracksApartAndFindsCaptions) {
   const HlsChunk chunk{.length = 4s};
   *chunk.media = version_of(encode_ladder(), 2);

@@ -29,10 +29,12 @@ std::string hls_date(EventTime time) {
 }
 
 void HlsCues::add(ByteView media) {
+  tables_.observe(media);
   for (const TsPacket packet : ts_packets(media)) {
     const ElementaryStream* track = reader_.tables().find(packet.pid());
     if (track != nullptr && packet.pid() == reader_.video_pid() && packet.dts()) {
       note_picture(pes_get_pts(packet.payload().data()), *packet.dts());
+      continue;
     }
     const bool is_cue = track != nullptr && carries_cues(*track);
     if (!is_cue && !reader_.tables().is_table(packet)) continue;
@@ -50,6 +52,10 @@ void HlsCues::note_picture(std::int64_t pts, std::int64_t dts) {
   if (ticks_between(std::exchange(last_dts_, dts).value_or(dts), dts) < -kTsTicksPerSecond) {
     std::erase_if(known_, [](const Known& each) { return !each.date; });
     for (Known& each : known_) each.precedes_jump = true;
+    // The same cue may come with the same continuity counter.
+    reader_ = {};
+    for (const Bytes tables = tables_.lacked_by({}); const TsPacket packet : ts_packets(tables))
+      std::ignore = reader_.add(packet);
   }
   if (!first_pts_) first_pts_ = pts;
   for (Cue& cue : std::exchange(untimed_, {})) note(std::move(cue));

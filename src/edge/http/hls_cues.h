@@ -5,6 +5,7 @@
 
 #include "base/units.h"
 #include "media/cue.h"
+#include "media/latest_tables.h"
 
 namespace mixcast {
 
@@ -40,6 +41,7 @@ class HlsCues {
   [[nodiscard]] DateRange describe(const Known& cue, EventTime date);
 
   StreamReader reader_;  // It gets only the tables and the cues.
+  LatestTables tables_;
   bool has_track_ = false;
   std::optional<std::int64_t> first_pts_;
   std::optional<std::int64_t> last_pts_;

@@ -121,7 +121,7 @@ std::optional<std::string> HlsLadder::master() {
     std::vector<HlsChunk> chunks = hls.listed();
     most = std::max(most, chunks.size());
     if (chunks.size() >= kLeastHlsChunks)
-      variants.push_back({rung.name, std::move(chunks), std::nullopt, hls.has_had_captions()});
+      variants.push_back({rung.name, std::move(chunks), std::nullopt, hls.has_had_captions(), true});
   }
   if (variants.size() < ladder_.size() && most < kLeastHlsChunks + kAwaitedChunks) return std::nullopt;
   std::uint32_t newest = 0;
@@ -135,7 +135,8 @@ std::optional<std::string> HlsLadder::master() {
 std::shared_ptr<const std::string> HlsLadder::track_of(const std::shared_ptr<const std::string>& chunk,
                                                        std::string_view folder) {
   int pid = 0;
-  if (std::from_chars(folder.begin(), folder.end(), pid).ptr != folder.end()) return nullptr;
+  if (std::from_chars(folder.begin(), folder.end(), pid).ptr != folder.end())
+    pid = pid_of_language(*chunk, folder).value_or(0);
   if (const auto known = tracks_[chunk].find(pid); known != tracks_[chunk].end()) return known->second;
   std::erase_if(tracks_, [](const auto& entry) { return entry.first.expired(); });
   std::string track = only_track(*chunk, pid);

@@ -12,6 +12,7 @@ namespace mixcast {
 //   live.m3u8          the master playlist
 //   RUNG/FILE          that rung's media playlist and chunks, with all audio
 //   RUNG/PID/FILE      the same with one track
+//   RUNG/LANG/FILE     the same with the audio in that language, whatever its PID
 class HlsLadder {
  public:
   void set_ladder(const Ladder& ladder);

@@ -72,19 +72,37 @@ Contents contents_of(const std::string& chunk) {
   return contents;
 }
 
-std::string audio_renditions(const std::string& folder, const std::vector<ElementaryStream>& tracks) {
+// Empty unless it tells that track from the others.
+std::string own_language(const ElementaryStream& track, const std::vector<ElementaryStream>& audio) {
+  const std::string language = track.language();
+  const bool is_word = std::ranges::all_of(language, [](unsigned char c) { return std::isalpha(c) != 0; });
+  return is_word && std::ranges::count(audio, language, &ElementaryStream::language) == 1 ? language : "";
+}
+
+ProgramTables tables_of(const std::string& chunk) {
+  ProgramTables tables;
+  for (const TsPacket packet : ts_packets(bytes_of(chunk))) {
+    if (tables.complete()) break;
+    tables.observe(packet);
+  }
+  return tables;
+}
+
+std::string audio_renditions(const HlsVariant& variant, const std::vector<ElementaryStream>& tracks) {
   std::string text;
   for (std::size_t i = 0; i < tracks.size(); ++i) {
     std::string language = tracks[i].language();
     const bool is_unique = std::ranges::count(tracks, language, &ElementaryStream::language) == 1;
     if (!std::ranges::all_of(language, [](unsigned char c) { return std::isalpha(c) != 0; }))
       language.clear();
+    const std::string own = variant.is_live ? own_language(tracks[i], tracks) : "";
     text += fmt::format(
         "#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"audio\",NAME=\"{}\"{},DEFAULT={},AUTOSELECT={},URI=\"{}/{}/"
         "{}\"\n",
         is_unique && !language.empty() ? language : fmt::format("Track {}", i + 1),
         language.empty() ? "" : fmt::format(",LANGUAGE=\"{}\"", language), i == 0 ? "YES" : "NO",
-        i == 0 || is_unique ? "YES" : "NO", folder, tracks[i].pid, kHlsPlaylistName);
+        i == 0 || is_unique ? "YES" : "NO", variant.folder, own.empty() ? std::to_string(tracks[i].pid) : own,
+        kHlsPlaylistName);
   }
   return text;
 }
@@ -140,7 +158,7 @@ std::optional<std::string> master_playlist(const std::vector<HlsVariant>& varian
     contents.captions |= variant.has_captions;
     if (!contents.picture) continue;
     const bool is_split = contents.audio.size() > 1;
-    if (is_split && audio.empty()) audio = audio_renditions(variant.folder, contents.audio);
+    if (is_split && audio.empty()) audio = audio_renditions(variant, contents.audio);
     if (contents.captions)
       captions = "#EXT-X-MEDIA:TYPE=CLOSED-CAPTIONS,GROUP-ID=\"cc\",NAME=\"CC1\",INSTREAM-ID=\"CC1\"\n";
     streams += fmt::format("#EXT-X-STREAM-INF:{},RESOLUTION={}x{},CODECS=\"{}\"{}{}\n{}/{}{}\n",
@@ -153,16 +171,19 @@ std::optional<std::string> master_playlist(const std::vector<HlsVariant>& varian
   return "#EXTM3U\n#EXT-X-VERSION:4\n" + audio + captions + streams;
 }
 
+std::optional<int> pid_of_language(const std::string& chunk, std::string_view language) {
+  std::vector<ElementaryStream> audio = tables_of(chunk).streams();
+  std::erase_if(audio, [](const ElementaryStream& each) { return each.kind() != Kind::kAudio; });
+  const auto found = std::ranges::find(audio, language, &ElementaryStream::language);
+  return found != audio.end() && !language.empty() ? std::optional{found->pid} : std::nullopt;
+}
+
 std::string only_track(const std::string& chunk, int pid) {
-  ProgramTables tables;
+  const ProgramTables tables = tables_of(chunk);
   std::string out;
   const auto keep = [&](ByteView bytes) {
     out.append(reinterpret_cast<const char*>(bytes.data()), bytes.size());
   };
-  for (const TsPacket packet : ts_packets(bytes_of(chunk))) {
-    if (tables.complete()) break;
-    tables.observe(packet);
-  }
   const ElementaryStream* track = tables.find(pid);
   if (track == nullptr || tables.main().section.empty()) return out;
   const Bytes pmt = pmt_of(tables.main(), *track);
