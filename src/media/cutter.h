@@ -5,11 +5,12 @@
 #include <set>
 
 #include "base/segment.h"
+#include "media/lead_in.h"
 #include "media/stream_reader.h"
 
 namespace mixcast {
 
-// Cuts TS packets into segments, from the first keyframe on, and leaves none out.
+// Cuts TS packets into segments, from the first keyframe and its LeadIn on, and leaves none out.
 //
 // A segment ages while it waits here, so it is cut as soon as the input goes quiet: an encoder writes a frame
 // at a time, and a segment is then one frame. Each segment also costs a signature, a sync and a manifest, so
@@ -31,6 +32,8 @@ class Cutter {
   [[nodiscard]] const ProgramTables& program() const { return reader_.tables(); }
   [[nodiscard]] bool saw_keyframe() const { return saw_keyframe_; }
   [[nodiscard]] bool saw_video() const { return saw_video_; }
+  // Final once it has seen a keyframe.
+  [[nodiscard]] const LeadIn::Loss& left_out() const { return lead_in_.loss(); }
 
  private:
   // A packet, and what has become known of it.
@@ -57,6 +60,7 @@ class Cutter {
   void cut();
 
   StreamReader reader_;
+  LeadIn lead_in_;
   std::set<int> video_pids_;  // Each program's first.
   // From the start of a picture that may yet prove a keyframe. Its first slice tells, a few packets on.
   std::deque<Held> held_;

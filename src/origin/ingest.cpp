@@ -163,6 +163,11 @@ void Ingest::finish(Instant now) {
 }
 
 void Ingest::collect_cuts() {
+  if (cutter_.saw_keyframe() && !std::exchange(has_begun_, true) && cutter_.left_out() != LeadIn::Loss{}) {
+    warnings_.push_back(
+        fmt::format("left out {:.2f} s of audio and {} pictures that came before the input's first keyframe",
+                    to_seconds(cutter_.left_out().sound), cutter_.left_out().pictures));
+  }
   while (auto cut = cutter_.poll_cut()) {
     cut->source = std::exchange(next_source_, next_source_.plus(cut->size));
     if (on_cut_) on_cut_(*cut);

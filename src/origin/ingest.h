@@ -98,6 +98,7 @@ class Ingest {
   bool gave_up_ = false;
   bool ended_ = false;
   bool empty_ = true;
+  bool has_begun_ = false;
   Instant flows_since_;
   Instant last_read_ = kLongAgo;
   bool only_sound_ = false;

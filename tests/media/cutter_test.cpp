@@ -90,6 +90,37 @@ TEST_F(Cutting, StartsAtAKeyframeFromTheMiddleOfAPacket) {
   EXPECT_EQ(framer.junk_bytes(), 0);
 }
 
+// One frame of AAC at 8 kHz, which lasts 128 ms.
+Bytes timed_sound(int counter) {
+  Bytes bytes =
+      packet(kSoundPid, {0,    0,    1,    0xc0, 0,        176,  0x80, 0x80, 5, 0x21, 0, 1, 0, 1,  //
+                         0xff, 0xf1, 0x6c, 0x80, 168 >> 3, 0x1f, 0xfc});
+  bytes[3] |= counter % 16;
+  return join({tables(), bytes});
+}
+
+TEST_F(Cutting, SoundJustBeforeTheFirstKeyframeOpensItsSegment) {
+  for (int i = 0; i < 4; ++i) write(timed_sound(i), 128ms);
+  write(keyframe(5));
+
+  EXPECT_THAT(
+      segments,
+      ElementsAre(join({timed_sound(0), timed_sound(1), timed_sound(2), timed_sound(3), keyframe(5)})));
+  EXPECT_THAT(keyframes, ElementsAre(true));
+  EXPECT_EQ(cutter.left_out(), LeadIn::Loss{});
+}
+
+TEST_F(Cutting, WhatTheFirstSegmentCannotTakeIsCounted) {
+  write(join({tables(), frame(1)}));
+  for (int i = 0; i < 20; ++i) write(timed_sound(i), 1ms);
+  write(keyframe(5));
+
+  EXPECT_EQ(all.size(), 5 * timed_sound(0).size() + keyframe(5).size());
+  EXPECT_EQ(cutter.left_out().sound, 15 * 128ms);
+  EXPECT_EQ(cutter.left_out().pictures, 1);
+  known_issue([&] { EXPECT_EQ(cutter.left_out().sound, 0s); });
+}
+
 TEST_F(Cutting, AKeyframeTakesItsTablesFromTheEndOfTheWriteBefore) {
   write(keyframe(5));
   write(join({frame(4), tables()}));

@@ -20,6 +20,17 @@ async function frames(show, name, track) {
   return JSON.parse(await succeeds(show.run("ffprobe", options.split(" ")))).frames;
 }
 
+// Each part is FFmpeg's words, without the output's name.
+async function joinParts(show, format, ...parts) {
+  const files = [];
+  for (const words of parts) {
+    const name = `${files.length}.${format}`;
+    await succeeds(show.ffmpeg(`${words} ${name}`));
+    files.push(readFileSync(join(show.folder, name)).subarray(format === "flv" && files.length > 0 ? 13 : 0));
+  }
+  writeFileSync(join(show.folder, `show.${format}`), Buffer.concat(files));
+}
+
 async function assertSamePictures(show, name) {
   assert.equal((await frames(show, "sent.ts", "v")).length, (await frames(show, name, "v")).length);
   const inTurn = "settb=1/25,setpts=N";
@@ -37,6 +48,14 @@ test("a phone's upright video is sent upright", () =>
     await send(show, "show.mp4");
     assert.equal((await frames(show, "sent.ts", "v"))[0].height, 128);
     await assertSamePictures(show, "show.mp4");
+  }));
+
+test("a shape that only the container states is sent", () =>
+  Show.of(async (show) => {
+    await succeeds(show.ffmpeg(`${PICTURES} ${TONE} -t 1 ${CODECS} wide.mp4`));
+    await succeeds(show.ffmpeg("-i wide.mp4 -c copy -aspect 4:3 show.mp4"));
+    await send(show, "show.mp4");
+    assert.equal((await frames(show, "sent.ts", "v"))[0].sample_aspect_ratio, "3:4");
   }));
 
 test("what an edit list hides is not sent", () =>
@@ -95,6 +114,61 @@ test("a language that begins late is sent", () =>
     await send(show, "show.ts");
     assert.equal((await frames(show, "sent.ts", "v")).length, 225);
     assert.equal((await frames(show, "sent.ts", "a:1")).length, 48);
+  }));
+
+test("a language that only a later PMT names is sent", () =>
+  Show.of(async (show) => {
+    await joinParts(
+      show,
+      "ts",
+      `${PICTURES} ${TONE} -t 8 ${CODECS} -muxrate 8M`,
+      `${PICTURES} ${TONE} -t 1 -map 0 -map 1 -map 1 ${CODECS} -muxrate 8M -tables_version 1 -output_ts_offset 8.12`,
+      `${PICTURES} ${TONE} -t 1 ${CODECS} -muxrate 8M -tables_version 2 -output_ts_offset 9.16`,
+    );
+    await send(show, "show.ts");
+    assert.equal((await frames(show, "sent.ts", "v")).length, 250);
+    assert.equal((await frames(show, "sent.ts", "a:1")).length, 48);
+  }));
+
+test("audio that an FLV's header does not name is sent", () =>
+  Show.of(async (show) => {
+    await joinParts(show, "flv", `${PICTURES} -t 8 ${CODECS}`, `${PICTURES} ${TONE} -t 1 ${CODECS} -output_ts_offset 8.12`);
+    await send(show, "show.flv");
+    assert.equal((await frames(show, "sent.ts", "v")).length, 225);
+    assert.equal((await frames(show, "sent.ts", "a")).length, 48);
+  }));
+
+for (const [name, seconds] of [["show.ts", 3], ["show.mkv", 8]]) {
+  test(`${name}, whose sound begins ${seconds} s before the picture, gets black pictures`, () =>
+    Show.of(async (show) => {
+      await succeeds(show.ffmpeg(`-itsoffset ${seconds} ${PICTURES} ${TONE} -t ${seconds + 1} ${CODECS} -fps_mode passthrough ${name}`));
+      await send(show, name);
+      const [video, audio] = [await frames(show, "sent.ts", "v"), await frames(show, "sent.ts", "a")];
+      assert.ok(Number(video[0].pkt_pos) < Number(audio[2].pkt_pos), "sound comes before the first keyframe");
+      assert.ok(Math.abs(video[0].pts - audio[0].pts) < 4500 && Math.abs(video.at(-1).pts - audio.at(-1).pts) < 4500);
+    }));
+}
+
+test("the black pictures do not come again when the size changes", () =>
+  Show.of(async (show) => {
+    await joinParts(
+      show,
+      "flv",
+      `-itsoffset 2 ${PICTURES} ${TONE} -t 3 ${CODECS} -fps_mode passthrough`,
+      `${PICTURES} ${TONE} -t 1 ${CODECS} -s 256x144 -output_ts_offset 3.12`,
+    );
+    await send(show, "show.flv");
+    const count = (await frames(show, "sent.ts", "v")).length;
+    assert.ok(count >= 100 && count <= 101, `${count} pictures in 4 s`);
+  }));
+
+test("a file whose track changes its codec is refused before it airs", () =>
+  Show.of(async (show) => {
+    const part = `${PICTURES} ${TONE} -t 1 ${CODECS}`;
+    await joinParts(show, "ts", part, `${part} -c:a ac3 -tables_version 1 -output_ts_offset 1.12`);
+    const said = await succeeds(show.run("sh", ["-c", `! ${MIXCAST}-ingest file show.ts 2>&1 >sent.ts`]));
+    assert.match(said, /PID 257 changes from AAC to AC-3/);
+    assert.equal(readFileSync(join(show.folder, "sent.ts")).length, 0);
   }));
 
 for (const complaint of ["file:show.ts: Input/output error", "[in#0/mpegts @ 0x1] Error during demuxing: Input/output error"]) {

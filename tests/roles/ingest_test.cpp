@@ -49,6 +49,14 @@ TEST_F(Ingesting, AMinuteOfInputWaitsForTheOrigin) {
   for (int i = 0; i < 600; ++i) ASSERT_EQ(ingest.poll_cut().value().media, frame(1));
 }
 
+TEST_F(Ingesting, WhatCameBeforeTheFirstKeyframeIsNamedOnce) {
+  for (int i = 0; i < 3; ++i) write(join({tables(), counted(frame(1, false, i * 100ms))}));
+  write(join({tables(), counted(frame(1, true, 300ms))}));
+  EXPECT_THAT(ingest.poll_warning().value_or(""), HasSubstr("3 pictures that came before"));
+  write(counted(frame(1, false, 400ms)));
+  EXPECT_EQ(ingest.poll_warning(), std::nullopt);
+}
+
 TEST_F(Ingesting, AStopWaitsForWhatIsQueuedBehindABacklog) {
   // A stop owes nothing to a writer that this machine has held up. Only the writer's own time decides that.
   for (Duration took = 1h; took > 400ms;) {

@@ -1,7 +1,10 @@
 #include "origin/ingest/file_survey.h"
 
+#include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "media/program.h"
+#include "media/ts_framer.h"
 #include "origin/ingest/ffmpeg_command.h"
 
 namespace mixcast::ingest {
@@ -12,20 +15,22 @@ using Track = FileSurvey::Track;
 
 constexpr const char* kHeaders =
     " -of json -show_data -show_entries "
-    "format=format_name:program=program_num:stream=index,codec_type,codec_name,"
+    "format=format_name:program=program_num:stream=index,codec_type,codec_name,sample_aspect_ratio,"
     "is_avc,has_b_frames,channels,channel_layout,start_time,extradata:stream_disposition=attached_pic:"
     "stream_side_data=rotation";
 constexpr const char* kPackets =
-    "-of compact -show_entries packet=stream_index,flags:packet_side_data=side_data_type";
-// Until every track has shown a frame. `nobuffer` keeps none of that in memory, and the demuxers of MPEG's
-// streams then go back to the start.
-constexpr const char* kDeepProbe = "-fflags +nobuffer -probesize 1P -analyzeduration 1T";
+    "-of compact -show_entries packet=stream_index,pts_time,pos,flags:packet_side_data=side_data_type";
+// `nobuffer` keeps nothing in memory, but only the demuxers of MPEG's streams then go back to the start.
+constexpr const char* kDeepProbe = "-fflags +nobuffer -probesize 1P -analyzeduration 1T ";
+constexpr const char* kProbeInMemory = "-probesize 500M -analyzeduration 1T ";
+constexpr double kLeastDistortion = 0.02;
 
-void probe(const std::string& path, const std::string& options,
-           const std::function<void(std::string)>& visit) {
+void probe(const std::string& url, const std::string& options, const std::function<void(std::string)>& visit,
+           int input = STDIN_FILENO) {
   Pipe answer = Pipe::open();
-  Command command{.words = split("ffprobe -v quiet " + options), .output = answer.writing.get()};
-  command.words.push_back("file:" + path);
+  Command command{
+      .words = split("ffprobe -v quiet " + options), .input = input, .output = answer.writing.get()};
+  command.words.push_back(url);
   const auto child = Child::start(command);
   for_each_line(std::move(answer), visit);
 }
@@ -42,70 +47,174 @@ bool has_own_layout(const Json& stream) {
   return !stream.contains("channel_layout");
 }
 
-Track track_of(const Json& stream, bool is_mpeg) {
+double pixel_aspect(const Json& stream) {
+  const std::string ratio = stream.value("sample_aspect_ratio", "");
+  char* colon = nullptr;
+  const double wide = std::strtod(ratio.c_str(), &colon);
+  return wide > 0 && *colon == ':' ? wide / std::strtod(colon + 1, nullptr) : 1;
+}
+
+bool is_readable(const Json& stream) {
+  return stream.contains("codec_name") && stream.value("channels", 1) > 0;
+}
+
+Track track_of(const Json& stream) {
   Track track{.index = stream.value("index", 0),
               .type = stream.value("codec_type", ""),
               .codec = stream.value("codec_name", "unknown"),
-              .is_readable = stream.contains("codec_name") && stream.value("channels", 1) > 0,
+              .is_readable = is_readable(stream),
               .is_avc = stream.value("is_avc", "") == "true",
               .has_b_frames = stream.value("has_b_frames", 0) > 0,
-              .channels = stream.value("channels", 0)};
-  if (!is_mpeg && stream.contains("start_time"))
-    track.start_s = std::strtod(stream.value("start_time", "").c_str(), nullptr);
+              .channels = stream.value("channels", 0),
+              .pixel_aspect = pixel_aspect(stream)};
   track.needs_container = track.codec == "aac" && has_own_layout(stream);
   for (const Json& data : stream.value("side_data_list", Json::array()))
     track.needs_container = track.needs_container || data.value("rotation", 0) != 0;
   return track;
 }
 
-Json read_headers(const std::string& path, const std::string& options) {
+Json read_headers(const std::string& url, const std::string& options, int input = STDIN_FILENO) {
   std::string text;
-  probe(path, options + kHeaders, [&](const std::string& line) { text += line; });
+  probe(
+      url, options + kHeaders, [&](const std::string& line) { text += line; }, input);
   const Json file = Json::parse(text, nullptr, false);
   return file.is_object() ? file : Json::object();
 }
 
-void read_packets(const std::string& path, std::vector<Track>& tracks) {
-  probe(path, kPackets, [&](const std::string& line) {
-    constexpr std::string_view kStart = "packet|stream_index=";
-    if (!line.starts_with(kStart)) return;
-    const auto track =
-        std::ranges::find(tracks, std::strtol(&line[kStart.size()], nullptr, 10), &Track::index);
-    if (track == tracks.end()) return;
-    if (has(line, "flags=KD") || has(line, "flags=_D")) ++track->hidden_packets;
-    if (has(line, "New Extradata")) track->needs_container = true;
+// What one track's packets show, and its header does not.
+struct Packets {
+  std::optional<double> start_s;
+  std::int64_t first_byte = 0;
+  int hidden = 0;
+  bool change_format = false;
+};
+using PacketsByTrack = std::map<int, Packets>;
+
+std::optional<double> number_after(const std::string& line, std::string_view name) {
+  const std::size_t at = line.find(name);
+  if (at == std::string::npos || line[at + name.size()] == 'N') return std::nullopt;  // "N/A"
+  return std::strtod(&line[at + name.size()], nullptr);
+}
+
+PacketsByTrack read_packets(const std::string& url, const std::string& options) {
+  PacketsByTrack tracks;
+  probe(url, options + kPackets, [&](const std::string& line) {
+    const auto index = number_after(line, "packet|stream_index=");
+    if (!index) return;
+    const auto byte = static_cast<std::int64_t>(number_after(line, "|pos=").value_or(0));
+    Packets& track = tracks.try_emplace(static_cast<int>(*index), Packets{.first_byte = byte}).first->second;
+    if (has(line, "flags=KD") || has(line, "flags=_D"))
+      ++track.hidden;
+    else if (!track.start_s)
+      track.start_s = number_after(line, "|pts_time=");
+    track.change_format |= has(line, "New Extradata");
   });
+  return tracks;
+}
+
+PacketsByTrack read_first_packets(const std::string& url, const Json& streams) {
+  PacketsByTrack tracks;
+  for (const Json& stream : streams) {
+    if (const Track track = track_of(stream); track.type == "audio" || track.type == "video")
+      tracks.merge(read_packets(url, fmt::format("-select_streams {} -read_intervals %+#1 ", track.index)));
+  }
+  return tracks;
+}
+
+std::vector<FileSurvey::Program> programs_of(const Json& listed) {
+  std::vector<FileSurvey::Program> programs;
+  for (const Json& each : listed) {
+    programs.push_back({each.value("program_num", 0)});
+    for (const Json& stream : each.value("streams", Json::array()))
+      programs.back().tracks.push_back(stream.value("index", -1));
+  }
+  return programs;
+}
+
+// ffprobe reports the container's shape if there is one, so a copy without the container must tell the other.
+bool loses_shape(const std::string& url, const Track& video) {
+  Pipe copy = Pipe::open();
+  Command command =
+      ffmpeg({{"-v", "quiet", "-i", url}, split(fmt::format("-map 0:{} -c copy -frames:v 2", video.index))});
+  command.output = copy.writing.get();
+  const auto child = Child::start(command);
+  copy.writing = {};
+  const Json streams = read_headers("pipe:0", "-f mpegts", copy.reading.get())["streams"];
+  return !streams.empty() && std::abs(pixel_aspect(streams[0]) / video.pixel_aspect - 1) > kLeastDistortion;
+}
+
+// FFmpeg would pass the new codec's frames on as the old one's.
+std::optional<std::string> find_codec_change(const std::string& path) {
+  std::ifstream file{path, std::ios::binary};
+  TsFramer framer{TsFramer::Medium::kNetwork};
+  ProgramTables tables;
+  std::map<int, std::string> codecs;  // By PID.
+  for (Bytes block(1 << 20);
+       file.read(reinterpret_cast<char*>(block.data()), std::ssize(block)).gcount() > 0;) {
+    framer.feed({}, ByteView{block}.first(file.gcount()));
+    while (const auto framed = framer.poll_packet()) {
+      if (!tables.observe(framed->packet)) continue;
+      for (const ElementaryStream& track :
+           tables.programs() | std::views::transform(&ProgramMap::streams) | std::views::join) {
+        if (track.kind() == ElementaryStream::Kind::kOther) continue;
+        const std::string& first = codecs.try_emplace(track.pid, track.codec()).first->second;
+        if (first != track.codec())
+          return fmt::format("PID {} changes from {} to {} after {} packets", track.pid, first, track.codec(),
+                             framer.packets());
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+void add_tracks(const Json& streams, const PacketsByTrack& packets, FileSurvey& survey) {
+  for (const Json& stream : streams) {
+    if (stream.value("codec_type", "") != "attachment" &&
+        stream.value("/disposition/attached_pic"_json_pointer, 0) == 0)
+      survey.tracks.push_back(track_of(stream));
+  }
+  for (const auto& [index, shown] : packets) {
+    const auto track = std::ranges::find(survey.tracks, index, &Track::index);
+    if (track == survey.tracks.end()) continue;
+    track->start_s = shown.start_s;
+    track->first_byte = shown.first_byte;
+    track->hidden_packets = shown.hidden;
+    track->needs_container |= shown.change_format;
+  }
 }
 
 }  // namespace
 
 FileSurvey survey_file(const std::string& path, const std::function<void()>& before_long_read) {
-  Json file = read_headers(path, "");
+  const std::string url = "file:" + path;
+  Json file = read_headers(url, "");
   const std::string format = file.value("/format/format_name"_json_pointer, "");
-  const bool is_mpeg = format == "mpegts" || format == "mpeg";
-  FileSurvey survey{.lacks_pts = format == "avi"};
-  const auto is_unheard = [](const Json& stream) { return stream.value("channels", 1) == 0; };
-  if (is_mpeg && std::ranges::any_of(file["streams"], is_unheard)) {
-    before_long_read();
-    survey.input_options = kDeepProbe;
-    file = read_headers(path, kDeepProbe);
-  }
-  for (const Json& stream : file["streams"]) {
-    if (stream.value("codec_type", "") != "attachment" &&
-        stream.value("/disposition/attached_pic"_json_pointer, 0) == 0)
-      survey.tracks.push_back(track_of(stream, is_mpeg));
-  }
-  for (const Json& each : file["programs"]) {
-    FileSurvey::Program& program =
-        survey.programs.emplace_back(FileSurvey::Program{each.value("program_num", 0)});
-    for (const Json& stream : each.value("streams", Json::array()))
-      program.tracks.push_back(stream.value("index", -1));
+  FileSurvey survey{.lacks_pts = format == "avi", .is_mpeg = format == "mpegts" || format == "mpeg"};
+  if (file["streams"].empty()) return survey;
+  before_long_read();
+  if (format == "mpegts") survey.codec_change = find_codec_change(path);
+  // Only these can have tracks that their beginning does not name.
+  Json whole = survey.is_mpeg || format == "flv" ? read_headers(url, kDeepProbe) : file;
+  if (whole["streams"].size() > file["streams"].size() ||
+      std::ranges::count_if(whole["streams"], is_readable) >
+          std::ranges::count_if(file["streams"], is_readable)) {
+    survey.input_options = survey.is_mpeg ? kDeepProbe : kProbeInMemory;
+    file = survey.is_mpeg ? whole : read_headers(url, kProbeInMemory);
   }
   // Only these have edit lists, or new headers in the middle.
-  if (format == "flv" || format.starts_with("mov")) {
-    before_long_read();
-    read_packets(path, survey.tracks);
+  const PacketsByTrack packets = format == "flv" || format.starts_with("mov")
+                                     ? read_packets(url, survey.input_options)
+                                     : read_first_packets(url, file["streams"]);
+  add_tracks(file["streams"], packets, survey);
+  for (std::size_t index = file["streams"].size(); index < whole["streams"].size(); ++index) {
+    Track& late = survey.tracks.emplace_back(track_of(whole["streams"][index]));
+    late.is_readable = false;
+    late.codec += ", which begins after 500 MB";
   }
+  for (Track& track : survey.tracks) {
+    if (track.type == "video" && !survey.is_mpeg) track.needs_container |= loses_shape(url, track);
+  }
+  survey.programs = programs_of(file["programs"]);
   return survey;
 }
 

@@ -17,8 +17,11 @@ struct FileSurvey {
     bool is_avc = false;  // H.264 whose parameter sets are in the container.
     bool has_b_frames = false;
     int channels = 0;
-    std::optional<double> start_s;  // None in MPEG's streams, which may have been cut anywhere.
-    // Only the container tells its rotation, the layout of its channels, or a change of its format.
+    double pixel_aspect = 1;
+    std::optional<double> start_s;
+    std::int64_t first_byte = 0;
+    // Only the container tells its rotation, its shape, the layout of its channels, or a change of its
+    // format.
     bool needs_container = false;
     int hidden_packets = 0;  // By an edit list.
   };
@@ -30,7 +33,9 @@ struct FileSurvey {
   std::vector<Track> tracks;  // Without attachments and cover art. None if FFmpeg will refuse the file.
   std::vector<Program> programs;
   bool lacks_pts = false;
-  std::string input_options;  // FFmpeg needs them to find the same tracks.
+  bool is_mpeg = false;  // A transport or program stream, which may have been cut or joined anywhere.
+  std::optional<std::string> codec_change;  // The first, in words.
+  std::string input_options;                // FFmpeg needs them to find the same tracks.
 };
 
 [[nodiscard]] FileSurvey survey_file(const std::string& path, const std::function<void()>& before_long_read);

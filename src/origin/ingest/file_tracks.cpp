@@ -15,8 +15,9 @@ using Track = FileSurvey::Track;
 
 constexpr const char* kWhatIsSent =
     "only its first video and its audio are sent. Cues and subtitles pass by SRT, UDP or stdin";
-constexpr int kMostPrimingFrames = 4;  // Every MP4 hides a few frames of audio, which are silent.
-constexpr double kUsualHeadStartS = 0.5;
+constexpr int kMostPrimingFrames = 4;     // Every MP4 hides a few frames of audio, which are silent.
+constexpr double kUsualHeadStartS = 0.5;  // The first keyframe's segment takes so much sound.
+constexpr double kMuxDelayS = 1;  // Where one of MPEG's streams was cut, the video is up to so far ahead.
 
 class Selector {
  public:
@@ -35,15 +36,18 @@ class Selector {
     copies_video_ = copies_video_ || (is_video && !encoder);
     // Audio that overtook the first converted picture would come before the first keyframe, and be lost.
     if (is_video && encoder) lead_ = std::max<Duration>(lead_, 2s + from_ms(1000 * head_start_s(track)));
+    // Filters that were rebuilt for a new size would repeat the leader. `scale` follows the change instead.
+    if (is_video && !leader(track).empty())
+      input_options_ += fmt::format(" -reinit_filter:{} 0", track.index);
     if (encoder) converted_.push_back(name);
     // By itself FFmpeg repeats the parameter sets only at IDR frames, but viewers start at any keyframe.
     if (!encoder && track.is_avc) options_ += fmt::format(" -bsf:{} h264_mp4toannexb,dump_extra", place);
   }
 
   [[nodiscard]] TrackSelection finish() const {
-    TrackSelection selection{
-        split(file_.input_options + (file_.lacks_pts && copies_video_ ? " -fflags +genpts" : "")),
-        split(options_ + program_options())};
+    TrackSelection selection{split(file_.input_options + input_options_ +
+                                   (file_.lacks_pts && copies_video_ ? " -fflags +genpts" : "")),
+                             split(options_ + program_options())};
     selection.lead = lead_;
     if (!left_out_.empty()) {
       selection.news.push_back(
@@ -58,10 +62,20 @@ class Selector {
   }
 
  private:
+  // In MPEG's streams each program has its own, and a later part may have another.
+  [[nodiscard]] bool shares_clock(const Track& audio, const Track& video) const {
+    const auto has_both = [&](const FileSurvey::Program& each) {
+      return std::ranges::count(each.tracks, audio.index) > 0 &&
+             std::ranges::count(each.tracks, video.index) > 0;
+    };
+    return !file_.is_mpeg || (audio.first_byte < video.first_byte &&
+                              (file_.programs.empty() || std::ranges::any_of(file_.programs, has_both)));
+  }
+
   [[nodiscard]] double head_start_s(const Track& video) const {
     double most = 0;
     for (const Track& track : file_.tracks) {
-      if (track.type == "audio" && track.start_s && video.start_s)
+      if (track.type == "audio" && track.start_s && video.start_s && shares_clock(track, video))
         most = std::max(most, *video.start_s - *track.start_s);
     }
     return most;
@@ -69,7 +83,7 @@ class Selector {
 
   // A stream begins with a picture, so sound that comes earlier needs black ones.
   [[nodiscard]] std::string leader(const Track& video) const {
-    if (head_start_s(video) < kUsualHeadStartS) return "";
+    if (head_start_s(video) < (file_.is_mpeg ? kMuxDelayS : kUsualHeadStartS)) return "";
     return fmt::format(",setpts=PTS-{0}/TB,tpad=start_duration={0}", head_start_s(video));
   }
 
@@ -85,8 +99,8 @@ class Selector {
         "1/90000 "
         "-bsf:{0} h264_metadata=tick_rate=60 "  // Or players take the time base for the frame rate.
         "-force_key_frames:{0} expr:if(n_forced,gte(t,prev_forced_t+0.999),1) "
-        "-filter:{0} crop=2*trunc(iw/2):2*trunc(ih/2),format=yuv420p{1}",
-        place, leader(track));
+        "-filter:{0} {2}crop=2*trunc(iw/2):2*trunc(ih/2),format=yuv420p{1}",
+        place, leader(track), leader(track).empty() ? "" : "scale,");
   }
 
   // Browsers decode few layouts of AAC beyond stereo.
@@ -116,6 +130,7 @@ class Selector {
   bool copies_video_ = false;
   bool has_video_ = false;
   std::map<int, std::size_t> places_;  // In the output, by the index in the file.
+  std::string input_options_;
   std::string options_;
   Words left_out_;
   Words converted_;
@@ -123,15 +138,17 @@ class Selector {
 
 }  // namespace
 
-TrackSelection select_tracks(const std::string& path, const std::function<void()>& before_long_read) {
+Result<TrackSelection> select_tracks(const std::string& path, const std::function<void()>& before_long_read) {
   const Words as_they_come = split("-map 0:v:0? -map 0:a? -c copy");
   // A pipe cannot be read twice.
   if (std::error_code ignored; std::filesystem::is_other(path, ignored)) {
-    return {.output_options = as_they_come,
-            .news = {fmt::format("a pipe's tracks cannot be listed: {}", kWhatIsSent)}};
+    return TrackSelection{.output_options = as_they_come,
+                          .news = {fmt::format("a pipe's tracks cannot be listed: {}", kWhatIsSent)}};
   }
   const FileSurvey file = survey_file(path, before_long_read);
-  if (file.tracks.empty()) return {.output_options = as_they_come};
+  if (file.tracks.empty()) return TrackSelection{.output_options = as_they_come};
+  if (file.codec_change)
+    return fail("the file's {}. Split it there, and convert the parts to one codec", *file.codec_change);
   Selector selector{file};
   for (const Track& track : file.tracks) selector.add(track);
   return selector.finish();
