@@ -66,6 +66,16 @@ describe("a confirmed change", { concurrency: 3 }, () => {
     assert.equal(await keyOf(await start(pair, 0, ...flags)), "the-new-secret-key");
   });
 
+  story("outlasts a disk that is restored along with its old flags", async (show, pair, at) => {
+    await start(pair, 0, "--stream-key", "the-leaked-key");
+    await pair.servers[0].stop("SIGKILL");
+    cpSync(at("data0/api"), at("backup"), { recursive: true });
+    await insist(await start(pair, 0, "--stream-key", "the-second-key"), "PUT", "stream-key", { key: "the-new-secret-key" });
+    await pair.servers[0].stop("SIGKILL");
+    cpSync(at("backup"), at("data0/api"), { recursive: true });
+    assert.equal(await keyOf(await start(pair, 0, "--stream-key", "the-leaked-key")), "the-new-secret-key");
+  });
+
   story("gives way to a new flag on an empty disk, and not to the old one", async (show, pair, at) => {
     await insist(await start(pair, 0, "--stream-key", "the-leaked-key"), "PUT", "stream-key", { key: "the-new-secret-key" });
     for (const [flag, expected] of [["the-leaked-key", "the-new-secret-key"], ["next-seasons-key", "next-seasons-key"]]) {

@@ -101,13 +101,13 @@ Settings SettingsStore::with_own_changes(Settings settings) const {
   return settings;
 }
 
-// The disk may be old or empty, so what the partners know of a flag comes first. A server at a new address
-// may be any of those that they have known.
+// Either the disk or etcd may be old, so a flag must be new to both, unless the disk is empty. A server at a
+// new address may be any of those that the partners have known.
 bool SettingsStore::is_new_flag(const Settings& settings, const std::string& name,
                                 const std::string& digest) const {
   if (const auto own = settings.last_flags.find(config_.server + " " + name);
       shared_ && own != settings.last_flags.end())
-    return own->second != digest;
+    return own->second != digest && (file_.changed_flags().contains(name) || file_.saved() == Settings{});
   const auto is_same = [&](const auto& flag) {
     return flag.first.ends_with(" " + name) && flag.second == digest;
   };
