@@ -25,6 +25,11 @@ struct AdviceTest : testing::Test {
 
 TEST_F(AdviceTest, NoneForAnOrdinaryEvent) { EXPECT_THAT(advise(now), IsEmpty()); }
 
+TEST_F(AdviceTest, NamesDamageThatIsNotMended) {
+  now.standby = standby::Status{.acting = true, .damaged = 3};
+  EXPECT_THAT(advise(now), one_that_says("3 stored segments"));
+}
+
 TEST_F(AdviceTest, NamesABitrateThatTheAudienceCanCarry) {
   now.stream = Rate::kbps(6000);
   EXPECT_THAT(advise(now), one_that_says("bitrate to 3100 kbit/s", "mixcast relay"));

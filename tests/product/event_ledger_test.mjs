@@ -93,6 +93,30 @@ describe("events", { concurrency: true }, () => {
     await day.expectExport(0, 1, 1);
   });
 
+  story("a match that nobody could publish has a recording, and stays out of the next", async (day) => {
+    await day.start(0, 1);
+    const [primary, standby] = await day.elected();
+    day.pair.etcd.child.kill("SIGSTOP");
+    day.pair.servers[primary].child.kill("SIGSTOP");
+    await day.play(1, standby);
+    await sleep(1000);
+    await day.pair.servers[standby].stop();
+    day.pair.etcd.child.kill("SIGCONT");
+    day.pair.servers[primary].child.kill("SIGCONT");
+    await day.ask(primary, "POST", "events/1/end");
+    await day.start(standby);
+    for (const api of day.apis) await until("the spool is found", async () => (await api.get("events/1")).recording);
+    for (const index of [0, 1]) assert.deepEqual(await day.ask(index, "POST", "events/1/end"), ended(1, 1_000_001));
+    for (const index of [0, 1]) await day.ask(index, "PUT", "events/2");
+    await day.elected();
+    await day.play(2, 0, 1);
+    for (const index of [0, 1]) {
+      assert.deepEqual(await day.ask(index, "POST", "events/2/end"), ended(2, 1));
+      await day.expectExport(index, 1_000_001, 1);
+      await day.expectExport(index, 1, 2);
+    }
+  });
+
   story("an End straight after a start or a Begin ends that event, and no other begins", async (day) => {
     await day.start(0, 1);
     await day.elected();

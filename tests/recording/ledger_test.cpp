@@ -63,6 +63,15 @@ TEST_F(Numbered, ALongBreakPartsTheRecordingOfALoneServerAndThatOfAPairOnTheNext
   EXPECT_EQ(run({1}, Joint::kRestarts).ordinal, 3);
 }
 
+TEST_F(Numbered, OlderVideoGoesToTheEventThatWasEndedAfterIt) {
+  run({});
+  Ledger ledger;
+  ledger.add(1, {.ordered = catalog().events().back().last_born + 1min});
+  ledger.inherit(2, catalog());
+  EXPECT_EQ(ledger[1].inherited, 1);
+  EXPECT_EQ(ledger[2].inherited, 0);
+}
+
 TEST_F(Numbered, AnEmptyDiskDoesNotReuseAClosedEventsOrdinal) { EXPECT_EQ(run({5, 4}).ordinal, 5); }
 
 TEST_F(Numbered, AnEmptyLedgerLearnsWhichEventIsOpenAndThenItsEnd) {

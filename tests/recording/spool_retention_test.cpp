@@ -138,6 +138,48 @@ TEST_F(Spool, WhatGivesWayFreesItsRoomThoughAReaderHoldsItButSparesALinkedBackup
   EXPECT_EQ(size_of(scratch / "backup"), bytes);
 }
 
+TEST(FreedRoom, SixChunksGoAtMostThoughTheyAreSmallerThanTheLargest) {
+  FreedRoom room;
+  int removed = 0;
+  for (Instant now{1h}; now < Instant{1h + 1min}; now += 200ms)
+    EXPECT_TRUE(room.ask(now, 10, 1000, [&] { return ++removed, 950; }));
+  EXPECT_EQ(removed, 6);
+}
+
+TEST_F(Spool, AnExportHoldsNothingThatIsPrunedOnADiskThatIsShortOfRoom) {
+  start(true);
+  for (int from = 0; from < 100; from += kGop) store(from, from + kGop);
+  std::ifstream reader{list_chunks(folder)->front()};
+  disk.free = 5 << 20;
+  ASSERT_TRUE(prune_archive(folder, 1, Zeros::kCount, disk));
+  EXPECT_EQ(reader.peek(), EOF);
+}
+
+// A folder in its place refuses every read.
+void make_unreadable(const Path& file) {
+  ASSERT_TRUE(fs::remove(file));
+  fs::create_directory(file);
+}
+
+TEST_F(Spool, AnExportFailsIfItCannotReadHowFarTheArchiveWasSynced) {
+  start(true);
+  store(0, 100);
+  make_unreadable(folder / "newest");
+  EXPECT_THAT(holes({}), ::testing::ElementsAre(::testing::HasSubstr("its end may be missing")));
+}
+
+TEST_F(Spool, AnExportFailsIfItCannotReadHowFarASpoolWasSynced) {
+  start(false);
+  store(0, 100);
+  read(show, 0, 200);
+  sweep();
+  const Path file = files().back();
+  make_unreadable(held_beside(file));
+  EXPECT_THAT(holes({}), IsEmpty());
+  make_unreadable(folder / file.filename().replace_extension(".owed"));
+  EXPECT_THAT(holes({}), ::testing::Contains(::testing::HasSubstr("cannot read")));
+}
+
 TEST_F(Spool, InputNearASeamIsNoMereRepeat) {
   show = film({}, 1500);
   const auto part = [&](int from, int to, Term term, SegmentId previous = 0) {

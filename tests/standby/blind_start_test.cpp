@@ -117,6 +117,10 @@ TEST(BlindStart, EtcdThatForgetsBeforeAPartnerIsHeardPutsTheBeginningInDoubt) {
   }
 }
 
+TEST(EmptyDisk, WaitsForWhatAPartnersHangingDiskHasYetToStore) {
+  EXPECT_THAT(run_schedule(200004232, Sabotage::kNone, true)->checkers.violations(), IsEmpty());
+}
+
 TEST(BlindStart, SchedulesThatBeginAgainWithoutAPartnerBreakNoPromise) {
   for (const int seed : {130003284, 130004532})
     EXPECT_THAT(run_schedule(seed, Sabotage::kNone, true)->checkers.violations(), IsEmpty())

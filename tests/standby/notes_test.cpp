@@ -58,6 +58,21 @@ TEST(Notes, APartnerNeitherUndoesAPruneNorFollowsIt) {
   EXPECT_EQ(show.machine(kB).disk.notes.floor(), 0);
 }
 
+TEST(Scrubbing, DamageIsInTheStatusUntilAPartnerHasMendedIt) {
+  Show show;
+  show.open();
+  show.kill(kB);
+  const SegmentId rotten = show.machine(kA).disk.segments.begin()->first;
+  show.machine(kA).disk.segments.erase(rotten);
+  show.machine(kA).server->partnership().member().handle(show.agenda.now(),
+                                                         standby::WasRead{{.first = rotten, .last = rotten}});
+  show.run_for(3s);
+  EXPECT_EQ(show.status(kA).damaged, 1);
+  show.start(kB);
+  show.run_for(5s);
+  EXPECT_EQ(show.status(kA).damaged, 0);
+}
+
 TEST(Scrubbing, WhatHasRottedIsCopiedAgainWithoutARestart) {
   for (const Host host : {kA, kB}) {
     Show show;

@@ -68,7 +68,7 @@ EventNumber shown_event(const Controls& controls) {
 
 json describe_event(const Controls& controls, EventNumber id) {
   const auto now = controls.events->now();
-  const std::uint32_t ordinal = now->ledger[id].recording.value_or(EventId{}).ordinal;
+  const std::uint32_t ordinal = now->ledger.recording_of(id).ordinal;
   json event = {{"id", id},
                 {"state", state_of(controls, *now, id)},
                 {"recording", ordinal != 0 ? json(ordinal) : json()}};

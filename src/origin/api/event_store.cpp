@@ -3,6 +3,7 @@
 #include <sstream>
 
 #include "base/crypto/hex.h"
+#include "origin/archive/spooled_event.h"
 
 namespace mixcast::api {
 namespace {
@@ -10,6 +11,7 @@ namespace {
 constexpr Duration kPollPeriod = 250ms;
 constexpr Duration kReadingPeriod = 1s;
 constexpr Duration kLongestAnswer = 15s;
+constexpr Duration kAbsence = 3s;  // Partners that are level say so each second.
 constexpr int kMostSwaps = 20;
 
 tl::unexpected<Refusal> lacks_etcd(const std::string& why) {
@@ -187,7 +189,10 @@ void EventStore::run(const std::stop_token& stop) {
 
 // etcd comes before the disk, which may hang. Whichever refuses is tried again on the next round.
 void EventStore::tend() {
-  if (!finishing_.empty() || !asked_.empty() || (has_unclosed_past() && host_now() >= next_reading_))
+  const Instant level = level_at_;
+  const bool has_caught_up = level > std::exchange(seen_level_, level) + kAbsence;
+  if (has_caught_up || !finishing_.empty() || !asked_.empty() ||
+      (has_unclosed_past() && host_now() >= next_reading_))
     read_archive();
   std::ignore = sync();
   publish();
@@ -222,28 +227,45 @@ void EventStore::read_archive() {
   // Nobody adds video to an event once a later one has a primary.
   for (const auto& [event, before] : events_.ledger.events()) {
     if (event < in_office) next.close(event, *catalog);
-    const auto recording = next[event].recording;
-    if (recording && (!before.recording || served.contains(event))) on_closed_(event, *recording);
+  }
+  find_spooled(next, *catalog);
+  for (const auto& [event, before] : events_.ledger.events()) {
+    const bool is_news = !before.recording || served.contains(event) || before.spooled != next[event].spooled;
+    if (next.is_closed(event) && is_news) on_closed_(event, next.recording_of(event));
   }
   if (const auto event = std::exchange(opened_, std::nullopt)) next.inherit(*event, *catalog);
   events_.ledger = next;
   try_exports(*catalog);
 }
 
+// No server may have stored such an event's End, and its input would then open the next event.
+void EventStore::find_spooled(Ledger& ledger, const Catalog& catalog) const {
+  for (const auto known = ledger.events(); const auto& [event, facts] : known) {
+    if (!facts.recording || facts.recording->ordinal != 0) continue;
+    const auto span = span_of(event, ledger, catalog);
+    if (!span || !has_spooled_input(config_.data, *span, catalog).or_else(warn).value_or(false)) continue;
+    if (!catalog.ended_between(span->end, span->end + kDatingDoubt))
+      write_note(config_.data, NoteKind::kTime, span->end.time_since_epoch() / 1ms).or_else(warn);
+    ledger.add(event, {.spooled = true});
+  }
+}
+
 bool EventStore::is_held(EventId recording, Instant asked, const Catalog& catalog) const {
   const auto is_it = [&](const Catalog::Entry& each) { return each.id.ordinal == recording.ordinal; };
   const auto video = std::ranges::find_if(catalog.events(), is_it);
   const bool is_level = level_at_.load() > asked;
-  if (video == catalog.events().end()) return recording.ordinal == 0 || is_level;
+  if (video == catalog.events().end())
+    return recording.ordinal == 0 || recording.ordinal > Ledger::kSpooledBase || is_level;
   return catalog.holds_all_of(*video) || (video->end && is_level);
 }
 
 void EventStore::try_exports(const Catalog& catalog) {
   for (const auto& [event, since] : asked_) {
-    const auto recording = events_.ledger[event].recording;
-    if (!recording || (!held_.contains(event) && !is_held(*recording, since, catalog))) continue;
+    if (!events_.ledger.is_closed(event)) continue;
+    const EventId recording = events_.ledger.recording_of(event);
+    if (!held_.contains(event) && !is_held(recording, since, catalog)) continue;
     held_.insert(event);
-    ExportTrial& trial = trials_.try_emplace(event, config_.data, recording->ordinal).first->second;
+    ExportTrial& trial = trials_.try_emplace(event, config_.data, recording.ordinal).first->second;
     if (const auto holes = trial.poll(catalog)) events_.holes[event] = *holes;
     if (events_.exports(event)) trials_.erase(event);
   }
@@ -296,6 +318,10 @@ Result<> EventStore::save(const Ledger& all) {
 }
 
 void EventStore::publish() {
+  // What was found of an event without video says nothing of the recording that it has got since.
+  for (const auto& [event, facts] : events_.ledger.events()) {
+    if (facts.spooled && seen_spooled_.insert(event).second) events_.holes.erase(event);
+  }
   Events next = events_;
   const std::scoped_lock lock{mutex_};
   next.ledger.add(noted_);

@@ -79,6 +79,7 @@ class EventStore {
   [[nodiscard]] bool has_unclosed_past() const;
   void read_archive();
   [[nodiscard]] bool is_held(EventId recording, Instant asked, const Catalog& catalog) const;
+  void find_spooled(Ledger& ledger, const Catalog& catalog) const;
   void try_exports(const Catalog& catalog);
   Outcome<> exchange(Ledger& ledger);
   Outcome<> sync();
@@ -106,8 +107,10 @@ class EventStore {
   std::map<EventNumber, Instant> asked_;  // Events whose End is not answered yet, and since when.
   std::set<EventNumber> held_;  // Closed ones of which no partner is known to have more than this disk.
   std::map<EventNumber, ExportTrial> trials_;
+  std::set<EventNumber> seen_spooled_;
   bool has_opened_ = false;
   Instant next_reading_ = kLongAgo;
+  Instant seen_level_ = kLongAgo;
   std::string complaint_;
   OnClosed on_closed_;
 

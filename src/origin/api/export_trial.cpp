@@ -2,6 +2,7 @@
 
 #include <sys/resource.h>
 
+#include "origin/archive/ledger.h"
 #include "origin/export/recording.h"
 
 namespace mixcast::api {
@@ -22,7 +23,7 @@ ExportTrial::Holes find_holes(const Path& data, std::uint32_t ordinal, const std
 }  // namespace
 
 std::optional<ExportTrial::Holes> ExportTrial::poll(const Catalog& catalog) {
-  if (!may_be_in_doubt(catalog, ordinal_)) return Holes{};
+  if (ordinal_ < Ledger::kSpooledBase && !may_be_in_doubt(catalog, ordinal_)) return Holes{};
   const Instant now = host_now();
   if (!reading_.valid() && now >= next_) {
     began_ = now;

@@ -183,7 +183,9 @@ Result<> Archive::recover(SegmentId synced) {
   newest_.advance(last_segment_);
   // The next commit overwrites what may be the only sign of a lost end.
   const SegmentId newest = newest_.number();
-  if (newest <= last_segment_ || read_notes(root_).value_or(Notes{}).is_pruned(newest)) return {};
+  const auto notes = read_notes(root_);
+  if (!notes) return fail("{}", notes.error());
+  if (newest <= last_segment_ || notes->is_pruned(newest)) return {};
   return write_note(root_, NoteKind::kReached, newest);
 }
 

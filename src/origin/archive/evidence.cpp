@@ -171,7 +171,12 @@ Result<Evidence> read_evidence(const Path& folder) {
   evidence.company = is_marked_alone(folder)     ? Evidence::Company::kAlone
                      : is_there(folder / kLevel) ? Evidence::Company::kPartners
                                                  : Evidence::Company::kUnsaid;
-  std::set<SegmentId> newest{Newest{folder}.number(), Newest{copies_in(folder)}.number()};
+  std::set<SegmentId> newest;
+  for (const Path& each : {folder, copies_in(folder)}) {
+    const Newest file{each};
+    newest.insert(file.number());
+    if (!file.was_read()) evidence.newest_was_read = file.was_read();
+  }
   // The key may be beside it, and its mark newer than a backup, or than an archive from before those files.
   const bool heeds_mark = *newest.rbegin() == 0 || evidence.company == Evidence::Company::kAlone;
   const auto mark = heeds_mark ? KeyMark::beside(folder / "event.key") : std::nullopt;

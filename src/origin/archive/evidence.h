@@ -52,6 +52,8 @@ struct Evidence {
   Notes notes;  // With what the writers last synced among the reached.
   Company company = Company::kUnsaid;
   bool vouched = false;
+  Result<>
+      newest_was_read;  // Without that, only a stored end shows that nothing is lost behind the last segment.
 };
 
 // Call it before reading the segments, which then are at least as new.

@@ -29,7 +29,9 @@ class FreedRoom {
   bool ask(Instant now, std::uint64_t bytes, std::uint64_t chunk_bytes, Remove remove) {
     const std::lock_guard one_at_a_time{removing_};
     std::unique_lock lock{mutex_};
-    if (unshown_ >= kMostChunks * chunk_bytes || (unshown_ >= bytes && now < removed_at_ + kWait))
+    const std::uint64_t whole_chunks = (bytes + chunk_bytes - 1) / chunk_bytes * chunk_bytes;
+    if ((unshown_ > 0 && unshown_ + whole_chunks > kMostChunks * chunk_bytes) ||
+        (unshown_ >= bytes && now < removed_at_ + kWait))
       return true;
     lock.unlock();
     const std::uint64_t removed = remove();

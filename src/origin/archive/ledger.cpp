@@ -10,6 +10,7 @@ void Ledger::add(EventNumber event, const Entry& facts) {
   if (event < 1 || event > kLastEventNumber) return;
   Entry& entry = events_[event];
   entry.begun = entry.begun || facts.begun;
+  entry.spooled = entry.spooled || facts.spooled;
   if (facts.ordered) {
     const EventTime time = floor<std::chrono::milliseconds>(*facts.ordered);
     entry.ordered = std::min(entry.ordered.value_or(time), time);
@@ -35,6 +36,7 @@ void Ledger::add(const std::string& word) {
   fields >> event;
   if (kind == ".opened") add(event, {});
   if (kind == ".begun") add(event, {.begun = true});
+  if (kind == ".spooled") add(event, {.spooled = true});
   if (kind == ".order" && fields >> ms && ms >> 48 == 0) add(event, {.ordered = EventTime{ms * 1ms}});
   if (kind == ".inherits" && fields >> id.ordinal) add(event, {.inherited = id.ordinal});
   if (kind == ".close" && fields >> id.ordinal >> std::hex >> id.random) add(event, {.recording = id});
@@ -43,9 +45,10 @@ void Ledger::add(const std::string& word) {
 std::set<std::string> Ledger::words() const {
   std::set<std::string> words;
   for (const auto& [event, entry] : events_) {
-    const auto& [begun, ordered, inherited, recording] = entry;
+    const auto& [begun, ordered, inherited, recording, spooled] = entry;
     words.insert(fmt::format("{}.{}", event, begun ? "begun" : "opened"));
     if (ordered) words.insert(fmt::format("{}-{}.order", event, ordered->time_since_epoch() / 1ms));
+    if (spooled) words.insert(fmt::format("{}.spooled", event));
     if (inherited != 0) words.insert(fmt::format("{}-{}.inherits", event, inherited));
     if (recording)
       words.insert(fmt::format("{}-{}-{:x}.close", event, recording->ordinal, recording->random));
@@ -70,6 +73,8 @@ void Ledger::inherit(EventNumber event, const Catalog& catalog) {
     return each.inherited == last.id.ordinal ||
            (last.number == 0 ? id.ordinal >= last.id.ordinal : id == last.id);
   };
+  // A partner that lacked the video may have had its event ended meanwhile.
+  while (last.number == 0 && !is_closed(event - 1) && (*this)[event - 1].ordered >= last.last_born) --event;
   const Entry named = (*this)[last.number];
   const bool is_misnamed = named.recording && named.ordered && *named.ordered < last.began;
   if ((last.number == 0 || is_misnamed) && std::ranges::none_of(std::views::values(events_), has_it))
@@ -107,6 +112,13 @@ EventNumber Ledger::last_ordered() const {
     if (entry.ordered) last = event;
   }
   return last;
+}
+
+EventId Ledger::recording_of(EventNumber event) const {
+  const Entry entry = (*this)[event];
+  const EventId published = entry.recording.value_or(EventId{});
+  if (published.ordinal != 0 || !entry.spooled) return published;
+  return with_number({kSpooledBase + static_cast<std::uint32_t>(event)}, event);
 }
 
 bool Ledger::is_over(EventNumber event) const {

@@ -13,13 +13,15 @@ namespace mixcast {
 // docs/spec/events.md has the rules.
 class Ledger {
  public:
-  static constexpr std::size_t kMostKept = 101;  // A hundred, and the one that is open.
+  static constexpr std::size_t kMostKept = 101;             // A hundred, and the one that is open.
+  static constexpr std::uint32_t kSpooledBase = 1'000'000;  // Above every ordinal.
 
   struct Entry {
     bool begun = false;                // By the API, or by going on air. Partners then enter it.
     std::optional<EventTime> ordered;  // The organizer's End, in whole milliseconds.
     std::uint32_t inherited = 0;       // The ordinal of video that is this event's, but does not name it.
-    std::optional<EventId> recording;  // Once it is closed. The ordinal is 0 if it has no video.
+    std::optional<EventId> recording;  // Once it is closed. The ordinal is 0 if none was published.
+    bool spooled = false;              // It was closed so, and yet a server had input for it.
 
     bool operator==(const Entry&) const = default;
   };
@@ -43,6 +45,9 @@ class Ledger {
   [[nodiscard]] EventNumber newest() const { return events_.empty() ? 0 : events_.rbegin()->first; }
   [[nodiscard]] EventNumber last_ordered() const;
   [[nodiscard]] bool is_closed(EventNumber event) const { return (*this)[event].recording.has_value(); }
+  // What an export knows it by. An event that was only spooled has kSpooledBase plus its number for an
+  // ordinal.
+  [[nodiscard]] EventId recording_of(EventNumber event) const;
   [[nodiscard]] bool is_over(EventNumber event) const;
   // The event of input that was opened then. It is a new one if all had been ended.
   [[nodiscard]] EventNumber running_at(EventTime time) const;

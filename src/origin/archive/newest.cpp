@@ -4,23 +4,22 @@
 
 #include <sstream>
 
+#include "origin/archive/archive_chunk.h"
 #include "origin/archive/disk.h"
 #include "origin/archive/notes.h"
 
 namespace mixcast {
-namespace {
-
-std::istringstream words_in(const Path& path) {
-  const Bytes bytes = read_file(path, 4096).value_or(Bytes{});
-  return std::istringstream{std::string{bytes.begin(), bytes.end()}};
-}
-
-}  // namespace
 
 // The number is there twice, so that damage shows.
 Newest::Newest(const Path& folder) : path_(folder / "newest") {
+  const auto bytes = is_there(path_) ? read_file(path_, SIZE_MAX) : Bytes{};
+  if (!bytes) {
+    was_read_ = fail("{}", bytes.error());
+    return;
+  }
+  std::istringstream words{std::string{bytes->begin(), bytes->end()}};
   SegmentId again = 0;
-  if (!(words_in(path_) >> number_ >> again) || again != number_) number_ = 0;
+  if (!(words >> number_ >> again) || again != number_) number_ = 0;
 }
 
 void Newest::advance(SegmentId synced) {
@@ -36,9 +35,11 @@ void Newest::write() {
 }
 
 SegmentId highest_synced(const Path& folder) {
-  SegmentId highest = Newest{folder}.number();
-  const std::set<SegmentId> owed = read_notes(folder).value_or(Notes{}).owed();
-  return owed.empty() ? highest : std::max(highest, *owed.rbegin());
+  const Newest newest{folder};
+  const auto notes = read_notes(folder);
+  if (!newest.was_read() || !notes) return kAllSynced;
+  const std::set<SegmentId> owed = notes->owed();
+  return std::max(newest.number(), owed.empty() ? 0 : *owed.rbegin());
 }
 
 }  // namespace mixcast

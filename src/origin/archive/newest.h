@@ -17,15 +17,19 @@ class Newest {
   void write();
   // 0 if the file is missing or damaged.
   [[nodiscard]] SegmentId number() const { return number_; }
+  // Fails if the file is there, and the disk has refused it.
+  [[nodiscard]] const Result<>& was_read() const { return was_read_; }
   [[nodiscard]] const Path& path() const { return path_; }
 
  private:
   Path path_;
   SegmentId number_ = 0;
+  Result<> was_read_;
   Fd file_;
 };
 
-// The highest number that anything in the folder proves to have been synced: that file or a note.
+// The highest number that anything in the folder proves to have been synced: that file or a note. If those
+// cannot be read, any number may have been.
 [[nodiscard]] SegmentId highest_synced(const Path& folder);
 
 }  // namespace mixcast

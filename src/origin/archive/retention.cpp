@@ -14,6 +14,8 @@ constexpr std::uint64_t kParts = 48;
 constexpr std::uint64_t kSmallestChunk = 32 << 10;
 // Left free, for the next chunk and for the machine's other programs.
 constexpr std::uint64_t kChunksInReserve = 4;
+// With less free, an export may not hold what is pruned. It covers the open files of all writers.
+constexpr std::uint64_t kRoomToHold = 8 * kChunkBytes;
 
 using Files = std::span<const ChunkFile>;
 
@@ -92,7 +94,7 @@ SegmentId floor_under(const ChunkFile& lowest, const Numbers& pruned) {
 }
 
 // The writer of the own segments, that of the copies and `archive prune` may all be at it.
-Result<> remove_chunks(const Path& folder, Files all, std::set<const ChunkFile*> doomed) {
+Result<> remove_chunks(const Path& folder, Files all, std::set<const ChunkFile*> doomed, bool frees_room) {
   const Numbers before = doomed.empty() ? Numbers{} : read_notes(folder).value_or(Notes{}).pruned;
   Numbers pruned = before;
   std::set<const ChunkFile*> enclosed;
@@ -119,8 +121,9 @@ Result<> remove_chunks(const Path& folder, Files all, std::set<const ChunkFile*>
   // First, so that no reader takes the loss for a hole. But a full disk may take it only afterwards.
   const Result<> noted = note();
   for (const ChunkFile* file : doomed) {
-    if (::unlink(file->path.c_str()) != 0 && errno != ENOENT)
-      return fail_errno("cannot remove {}", file->path.string());
+    std::error_code error;
+    free_room_of({&file->path, frees_room ? 1U : 0U}, [&] { std::filesystem::remove(file->path, error); });
+    if (error) return fail("cannot remove {}: {}", file->path.string(), error.message());
   }
   return noted ? noted : note();
 }
@@ -137,9 +140,7 @@ std::uint64_t remove_oldest(const Path& folder, Files files, std::uint64_t bytes
     doomed.insert(file);
     freed += file->bytes;
   }
-  std::vector<Path> paths;
-  std::ranges::transform(doomed, std::back_inserter(paths), &ChunkFile::path);
-  free_room_of(paths, [&] { remove_chunks(folder, files, doomed).or_else(warn); });
+  remove_chunks(folder, files, doomed, true).or_else(warn);
   for (const ChunkFile* file : doomed) freed -= is_there(file->path) ? file->bytes : 0;
   return freed;
 }
@@ -230,6 +231,11 @@ Held::Edge earliest_of(Files files, const std::set<const ChunkFile*>& doomed, co
 }  // namespace
 
 Result<> prune_archive(const Path& folder, std::uint64_t keep_bytes, Zeros zeros) {
+  Disk disk;
+  return prune_archive(folder, keep_bytes, zeros, disk);
+}
+
+Result<> prune_archive(const Path& folder, std::uint64_t keep_bytes, Zeros zeros, Disk& disk) {
   const auto files = zeros == Zeros::kCount ? list_archive(folder) : list_without_zeros(folder);
   if (!files) return fail("{}", files.error());
   std::uint64_t left = 0;
@@ -243,8 +249,10 @@ Result<> prune_archive(const Path& folder, std::uint64_t keep_bytes, Zeros zeros
     if (left < least && left + kept_after(*file, kept) < least) break;
     if (file != &files->back()) doomed.insert(latest = file);
   }
-  if (latest != nullptr) prune_kept_before(folder, earliest_of(*files, doomed, *latest));
-  return remove_chunks(folder, *files, doomed);
+  if (latest == nullptr) return {};
+  const bool is_short = disk.free_bytes(folder).value_or(kRoomToHold) < kRoomToHold;
+  prune_kept_before(folder, earliest_of(*files, doomed, *latest), is_short);
+  return remove_chunks(folder, *files, doomed, is_short);
 }
 
 std::uint64_t archive_bytes(const Path& folder) {

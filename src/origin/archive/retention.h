@@ -29,7 +29,9 @@ struct Retention {
 
 // An open chunk has zeros ahead of its records. A writer allows for them, and so need read nothing.
 enum class Zeros { kCount, kLeaveOut };
-// Removes the chunks that are not needed to keep the newest `keep_bytes`.
+// Removes the chunks that are not needed to keep the newest `keep_bytes`. On a disk that is short of room, no
+// reader keeps them.
+Result<> prune_archive(const Path& folder, std::uint64_t keep_bytes, Zeros zeros, Disk& disk);
 Result<> prune_archive(const Path& folder, std::uint64_t keep_bytes, Zeros zeros = Zeros::kCount);
 
 // What the chunks take on the disk.

@@ -53,4 +53,15 @@ Scope scope_of(std::span<const ChunkSummary> chunks, const std::string& event) {
   return scope;
 }
 
+Scope scope_between(std::span<const ChunkSummary> chunks, EventTime from, EventTime to) {
+  Scope scope;
+  for (const ChunkSummary& chunk : chunks) {
+    if (chunk.last_born > from) break;
+    std::tie(scope.numbers.first, scope.from) = std::pair{chunk.head.id, chunk.head.born};
+  }
+  for (auto chunk = chunks.rbegin(); chunk != chunks.rend() && chunk->head.born > to; ++chunk)
+    std::tie(scope.numbers.last, scope.to) = std::pair{chunk->last, chunk->last_born};
+  return scope;
+}
+
 }  // namespace mixcast

@@ -15,5 +15,7 @@ struct Scope {
 // For an event's ordinal or "last": its chunks, and one on either side, which show where it ends. Events
 // whose numbers or births interleave are read together. For any other name it is the whole archive.
 [[nodiscard]] Scope scope_of(std::span<const ChunkSummary> chunks, const std::string& event);
+// For the input between two times, likewise.
+[[nodiscard]] Scope scope_between(std::span<const ChunkSummary> chunks, EventTime from, EventTime to);
 
 }  // namespace mixcast

@@ -247,8 +247,16 @@ Finding about_standby(const Conditions& now) {
                 fmt::format("The partner's recording is not being copied ({}).", *status.no_copies)};
 }
 
+Finding about_damage(const Conditions& now) {
+  if (!now.standby || now.standby->damaged == 0) return std::nullopt;
+  return Advice{kDisk, kWarning, "Recording damaged",
+                fmt::format("{} stored segments cannot be read, and no partner has replaced them yet. Check "
+                            "this server's disk, and keep the partner running.",
+                            now.standby->damaged)};
+}
+
 Finding about_disk(const Conditions& now) {
-  if (now.disk_lasts.value_or(kTimeToFreeDisk) >= kTimeToFreeDisk) return std::nullopt;
+  if (now.disk_lasts.value_or(kTimeToFreeDisk) >= kTimeToFreeDisk) return about_damage(now);
   return Advice{
       kDisk, kWarning, "Disk nearly full",
       fmt::format("The disk will be full in {} min, and that stops the show. Free some room, as "

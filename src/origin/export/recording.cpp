@@ -4,6 +4,7 @@
 #include "origin/archive/kept/redundancy.h"
 #include "origin/archive/old_formats.h"
 #include "origin/archive/retention.h"
+#include "origin/archive/spooled_event.h"
 #include "origin/export/spare_losses.h"
 
 namespace mixcast {
@@ -85,15 +86,17 @@ void drop_spares_of_lost_beginning(EditList& list, const std::map<std::size_t, H
   });
 }
 
-// `last_born` is that of the export's last clip or fill. A seam from there to what was read after End is no
-// part of it.
-std::set<std::string> name_guesses(const EditList& list, std::span<const Clip> clips, EventTime last_born,
-                                   const Catalog& catalog) {
+// A seam that an End parts from the export is no part of it.
+std::set<std::string> name_guesses(const EditList& list, std::span<const Clip> clips,
+                                   std::span<const Clip> playlist, const Catalog& catalog) {
   std::set<std::string> named;
+  const EventTime last_born = playlist.back().born;
   for (const auto [from, to] : list.guesses) {
-    const bool follows_end =
-        from >= last_born - 2 * kUsualSkew && to > last_born && catalog.ended_between(from - kUsualSkew, to);
-    if (follows_end || to + kMostSkew < clips.front().born || from - kMostSkew > clips.back().born) continue;
+    const bool follows_end = from >= last_born - 2 * kUsualSkew && to > last_born &&
+                             catalog.ended_between(std::min(from, last_born) - kUsualSkew, to);
+    if (follows_end || catalog.ended_between(to, playlist.front().born) ||
+        to + kMostSkew < clips.front().born || from - kMostSkew > clips.back().born)
+      continue;
     named.insert(
         fmt::format("from {} to {} only the servers' clocks join two versions, so frames may be missing, "
                     "repeated or out of order",
@@ -133,7 +136,12 @@ Result<Recording> Recording::open(const Path& folder, const Excerpt& excerpt, co
   const auto chunks =
       by_numbers || !excerpt.event.empty() ? summarize_archive(folder) : std::vector<ChunkSummary>{};
   if (!chunks) return fail("{}", chunks.error());
-  const Scope scope = by_numbers ? Scope{excerpt.segments} : scope_of(*chunks, excerpt.event);
+  const auto spooled = read_spooled_span(folder, excerpt.event);
+  if (!spooled) return fail("{}", spooled.error());
+  const std::optional<EventSpan>& span = *spooled;
+  const Scope scope = by_numbers ? Scope{excerpt.segments}
+                      : span     ? scope_between(*chunks, span->after, span->end)
+                                 : scope_of(*chunks, excerpt.event);
 
   Editor editor;
   // Before the segments too: kept input is removed only once it is among them.
@@ -150,7 +158,11 @@ Result<Recording> Recording::open(const Path& folder, const Excerpt& excerpt, co
   recording.events_ = list_events(list, catalog);
   Catalog asked = catalog;
   if (excerpt.is_by_clock()) asked.include_overruns();
-  const auto range = excerpt.find_in(list_events(list, asked), list);
+  Excerpt named = excerpt;
+  for (const Event& event : recording.events_) {
+    if (span && !event.published() && span->contains(event.began())) named.event = event.name;
+  }
+  const auto range = named.find_in(list_events(list, asked), list);
   if (!range) return fail("{}", range.error());
 
   recording.choose(list, *range);
@@ -270,7 +282,7 @@ Result<> Recording::judge(const Excerpt& excerpt, const EditList& list, const Cl
                       "was the latest",
                       to_local_time(clip.born)));
   }
-  if (!clips_.empty()) holes_.merge(name_guesses(list, clips_, playlist_.back().born, catalog));
+  if (!clips_.empty()) holes_.merge(name_guesses(list, clips_, playlist_, catalog));
   holes_.merge(name_repeats(list, playlist_, catalog));
   holes_.merge(name_losses(spare_losses_, list, range, catalog));
   return range.opening ? judge_opening(doubts, *range.opening, list, catalog) : Result<>{};
@@ -311,6 +323,9 @@ void Recording::judge_end(const Excerpt& excerpt, const EditList& list, const Cl
     open_end_ = fmt::format("a partner may have published more after {}, since the event's end is not here",
                             clips_.empty() ? "this" : to_local_time(clips_.back().born));
   }
+  if (reaches_end && !evidence.newest_was_read &&
+      (all.empty() || !all.back().end || range.is_open_ended || range.later))
+    holes_.insert("its end may be missing: " + evidence.newest_was_read.error());
   // Nobody vouches for a show that this server has only kept.
   if (range.is_only_kept && evidence.company == Company::kPartners &&
       !catalog.ended_between(*range.began, EventTime::max()))

@@ -31,6 +31,7 @@ struct Survey {
   Progress theirs;
   SegmentId highest_within_reach = 0;
   bool all_alive = true;
+  bool has_backlog = false;  // A partner's disk has yet to store segments beyond ours.
   bool level_with_all = true;
   bool level_with_complete_origin = false;
   // The last segments of an earlier term, whose numbers may be below ours.
@@ -48,6 +49,7 @@ Survey survey(Instant now, std::span<const Partner> partners, const Copier& copi
     if (partner.alive(now))
       all.highest_within_reach = std::max(all.highest_within_reach, state.stored.number);
     all.all_alive &= partner.alive(now);
+    all.has_backlog |= state.receipt.taken > std::max(state.stored.number, copier.shelf().stored().number);
     all.level_with_all &= level;
     all.level_with_complete_origin |= level && state.role != Role::kStandby && !state.incomplete;
     // Our own input makes good a dead origin's tail, but it may be later than that one's was.
@@ -66,8 +68,9 @@ void Completeness::advance(Instant now, const Record& record, std::span<const Pa
   const Progress ours = copier.shelf().stored();
   // What no server has any more cannot be waited for. But one that has just thawed may have copies to store.
   all_alive_since_ = all.all_alive ? std::min(all_alive_since_, now) : kNever;
-  newest_ = all_alive_since_ <= now - kInFlight ? all.theirs.born
-                                                : std::max({newest_, all.theirs.born, record.published.born});
+  newest_ = all_alive_since_ <= now - kInFlight && !all.has_backlog
+                ? all.theirs.born
+                : std::max({newest_, all.theirs.born, record.published.born});
   const bool reaches_newest = uncovered(ours.born, newest_, cover) <= kInFlight;
   // What came before our input is not in flight. While a partner can send it, we wait for all of it.
   caught_up_ = reaches_newest && (ours.born >= cover.from || ours.number >= all.highest_within_reach);

@@ -41,6 +41,8 @@ void Copier::handle(Instant now, WasRead read) {
   for (const Segment& segment : read.segments) missing.subtract(segment.id);
   shelf_.add_pruned(read.pruned);
   for (const SegmentId last : read.breaks) shelf_.add_note({NoteKind::kBreak, last});
+  refused_ -= from_to(read.read.first, read.read.last);
+  (read.failed ? refused_ : withdrawn_) += missing & shelf_.held();
   if (!read.failed) shelf_.withdraw(missing);
   if (const auto lender = lenders_.find(read.read.link); lender != lenders_.end())
     lender->second.handle_read(now, std::move(read));

@@ -51,6 +51,10 @@ class Copier {
   }
   // Whether a partner, when last heard, had segments that have not come.
   [[nodiscard]] bool lacks_any() const;
+  // How many stored segments a read has missed, that no partner has replaced yet.
+  [[nodiscard]] std::size_t damaged() const {
+    return cardinality((withdrawn_ - shelf_.held()) + (refused_ - shelf_.notes().pruned));
+  }
   [[nodiscard]] Numbers lacking_from(std::size_t partner) const {
     return sources_[partner].offered - shelf_.taken();
   }
@@ -91,6 +95,8 @@ class Copier {
   std::set<Note> unstored_;  // About terms.
   Instant may_note_ = kLongAgo;
   bool has_room_ = false;
+  Numbers withdrawn_;
+  Numbers refused_;          // By the disk, at the latest read. They still count as held.
   bool disk_fails_ = false;  // The latest write did, and no room has been made since.
 };
 

@@ -87,6 +87,7 @@ Status describe(Instant now, const Election& election, std::span<const Partner> 
   Status status{.acting = own.acts(),
                 .term = own.highest_term,
                 .copied = copier.shelf().copied(),
+                .damaged = copier.damaged(),
                 .no_failover = why_no_failover(now, own, partners, registrar),
                 .one_disk = election.clearance().alone(),
                 .went_on_at = went_on_at(election.end(), partners, registrar)};

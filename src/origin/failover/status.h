@@ -26,6 +26,7 @@ struct Status {
   Term term = 0;
   std::vector<Partner> partners;
   Copied copied;
+  std::size_t damaged = 0;    // As in Copier.
   bool partner_acts = false;  // By its heartbeats, or by its renewals in etcd.
   // Why nobody would take over if the acting origin failed now, and what to do about it.
   std::optional<std::string> no_failover;

@@ -82,6 +82,11 @@ std::optional<KeptLoss> loss_in(const Path& file, std::optional<Held> held, cons
   const std::vector<Segment>& cuts = chunk->segments;
   if (chunk->tail == Tail::kUnreadable && !held)
     return KeptLoss{file, {}, fmt::format("the end of {} cannot be read", file.string())};
+  for (const Path& mark : marks_of(file)) {
+    if (held) break;
+    if (const auto read = read_file(mark, SIZE_MAX); !read && errno != ENOENT)
+      return KeptLoss{file, {}, read.error()};
+  }
   if (chunk->damage.empty() && !(held && (cuts.empty() || cuts.back().id < held->last.id)))
     return std::nullopt;
   return KeptLoss{file, held ? *held : Held{Held::Edge::of(cuts.front()), Held::Edge::of(cuts.back())},
@@ -232,14 +237,14 @@ std::set<Path> list_needless(const Path& data) {
   return names;
 }
 
-void prune_kept_before(const Path& data, const Held::Edge& bound) {
+void prune_kept_before(const Path& data, const Held::Edge& bound, bool frees_room) {
   const auto is_before = [&](const Held& held) {
     return held.last.born < bound.born && held.last.previous < bound.id;
   };
   for (const Path& file : list_owed(data).value_or(std::set<Path>{})) {
     const std::optional<Held> held = read_held(file);
     if (!held || !is_before(*held) || !is_before(raised(file, *held))) continue;
-    remove_with_marks(file);
+    free_room_of({&file, frees_room ? 1U : 0U}, [&] { remove_with_marks(file); });
     note_pruned(file, *held);
   }
 }

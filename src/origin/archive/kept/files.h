@@ -76,7 +76,7 @@ void remove_kept(const Path& file);
 [[nodiscard]] std::set<Path> list_needless(const Path& data);
 // On request: all that was read before that segment, with its marks. A pair's leave an empty .pruned file, so
 // that no partner sends them back.
-void prune_kept_before(const Path& data, const Held::Edge& bound);
+void prune_kept_before(const Path& data, const Held::Edge& bound, bool frees_room = false);
 [[nodiscard]] bool was_pruned(const Path& file);
 [[nodiscard]] bool was_removed(const Path& file);
 // To make room. Its .held file stays to show the hole, or that of an `earlier` one is made to cover it too.

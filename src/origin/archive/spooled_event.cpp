@@ -1,0 +1,50 @@
+#include "origin/archive/spooled_event.h"
+
+#include <charconv>
+
+#include "origin/archive/kept/files.h"
+
+namespace mixcast {
+namespace {
+
+// A server that passes into an event with its input open has dropped the last one's encoder by then.
+constexpr Duration kDrained = 3s;
+
+}  // namespace
+
+std::optional<EventSpan> span_of(EventNumber event, const Ledger& ledger, const Catalog& catalog) {
+  const auto end = ledger[event].ordered;
+  if (!end) return std::nullopt;
+  EventSpan span{.end = *end};
+  for (const auto& [other, facts] : ledger.events()) {
+    if (other < event) span.after = std::max(span.after, facts.ordered.value_or(EventTime{}));
+  }
+  for (const Catalog::Entry& each : catalog.events()) {
+    if (each.began <= *end) span.after = std::max(span.after, each.last_born);
+  }
+  return span;
+}
+
+Result<std::optional<EventSpan>> read_spooled_span(const Path& data, const std::string& name) {
+  EventNumber number = 0;
+  std::from_chars(name.data(), name.data() + name.size(), number);
+  if (number <= Ledger::kSpooledBase || name != std::to_string(number)) return std::nullopt;
+  return read_ledger(data).and_then([&](const Ledger& ledger) {
+    return read_catalog(data).map(
+        [&](const Catalog& catalog) { return span_of(number - Ledger::kSpooledBase, ledger, catalog); });
+  });
+}
+
+Result<bool> has_spooled_input(const Path& data, const EventSpan& span, const Catalog& catalog) {
+  const auto is_of_event = [&](const std::vector<Path>& files) {
+    const auto first = read_held(files.front());
+    const auto last = read_held(files.back());
+    if (!first || !last || first->first.born > span.end || span.after >= span.end) return false;
+    return span.contains(first->first.born) ||
+           catalog.reopened_between(span.after, std::min(last->last.born, span.end) - kDrained);
+  };
+  return list_owed(data).map(
+      [&](const std::set<Path>& files) { return std::ranges::any_of(by_writer(files), is_of_event); });
+}
+
+}  // namespace mixcast

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "origin/archive/ledger.h"
+
+// An event of which servers have spooled input, and published none, has no run and so no ordinal. It is found
+// by the times in the ledger.
+namespace mixcast {
+
+struct EventSpan {
+  EventTime after;  // All that came before the event.
+  EventTime end;
+
+  [[nodiscard]] bool contains(EventTime time) const { return after < time && time <= end; }
+};
+
+// Nothing unless the organizer has ended it.
+[[nodiscard]] std::optional<EventSpan> span_of(EventNumber event, const Ledger& ledger,
+                                               const Catalog& catalog);
+// The same for a name from Ledger::recording_of(), and nothing for any other.
+Result<std::optional<EventSpan>> read_spooled_span(const Path& data, const std::string& name);
+
+// Input that has only run on from the event before does not count.
+Result<bool> has_spooled_input(const Path& data, const EventSpan& span, const Catalog& catalog);
+
+}  // namespace mixcast

@@ -1,0 +1,47 @@
+// A match of which nothing was published.
+
+#include "origin/archive/spooled_event.h"
+
+#include "tests/recording/kept.h"
+
+namespace mixcast::testing {
+namespace {
+
+class SpooledEvent : public Kept {
+ protected:
+  // The first of two events is published.
+  SpooledEvent() {
+    start(false);
+    store(0, 100);
+    for (const int event : {1, 2}) {
+      end_at(event * event * 100);
+      ledger.add(event, {.ordered = kShowBegins + event * event * 100 * kFrameTime});
+    }
+    EXPECT_TRUE(write_ledger(folder, ledger));
+  }
+  bool second_has_input() {
+    sweep();
+    const Catalog catalog = read_catalog(folder).value();
+    return has_spooled_input(folder, span_of(2, ledger, catalog).value(), catalog).value();
+  }
+
+  Ledger ledger;
+};
+
+TEST_F(SpooledEvent, IsExportedByTheRecordingThatTheLedgerNames) {
+  const Footage match = film({.encoder = 2}, 100);
+  read(match, 0, 100, 8s);
+  ASSERT_TRUE(second_has_input());
+  ledger.add("2.spooled");
+  const Excerpt excerpt{.event = std::to_string(ledger.recording_of(2).ordinal)};
+  EXPECT_TRUE(exports(match.stream, excerpt));
+  EXPECT_THAT(holes(excerpt), ::testing::IsEmpty());
+}
+
+TEST_F(SpooledEvent, InputThatRunsOnAfterAnEndIsNone) {
+  read(show, 0, 200);
+  EXPECT_FALSE(second_has_input());
+}
+
+}  // namespace
+}  // namespace mixcast::testing
