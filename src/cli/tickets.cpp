@@ -38,7 +38,7 @@ Result<> check_link(const std::string& link, const ChannelId& channel) {
 
 Result<> issue(const TicketFlags& flags, const EventKey& event) {
   if (!ticket::is_writable_seat(flags.subject)) return fail("--subject is not UTF-8");
-  const EventKey issuer = ticket::own_issuer(real_crypto(), event);
+  const EventKey issuer = flags.relay ? event : ticket::own_issuer(real_crypto(), event);
   const EventTime expires = wall_clock() + from_seconds(flags.valid_hours * 3600);
   for (int i = 0; i < flags.count; ++i) {
     const std::string token =
@@ -69,7 +69,8 @@ void add_ticket_command(CLI::App& app) {
                            ->transform(decimal(1, 1e9));
   command
       .add_option("--subject", flags->subject,
-                  "Whose it is. All tickets of one subject serve one viewer at a time")
+                  "Whose it is. All tickets of one subject serve one viewer at a time. For --relay give the "
+                  "edge's name, to revoke both at once")
       ->type_name("NAME")
       ->excludes(count);
   // Lets a relay's web site admit viewers. Off, since whoever holds such a ticket can let anyone in. Give it

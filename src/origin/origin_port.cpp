@@ -12,7 +12,8 @@ std::unique_ptr<SharedPort> share_port(Origin& origin, const AnnouncerConfig& ev
   const TrackerConfig config{.channel = event.key.channel,
                              .wall_clock = wall_clock(),
                              .public_address = self,
-                             .budget = std::move(budget)};
+                             .budget = std::move(budget),
+                             .secret = ticket::own_trackers_secret(real_crypto(), event.key)};
   return std::make_unique<SharedPort>(origin, Tracker{host_now(), real_crypto(), config, fresh_seed()}, *self,
                                       event.trackers);
 }

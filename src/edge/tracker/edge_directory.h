@@ -31,6 +31,7 @@ class EdgeDirectory {
 
   // For good, so that a revocation outlasts a takeover by an origin that was not told of it.
   void set_revoked(const std::vector<std::uint64_t>& tags);
+  [[nodiscard]] const std::set<std::uint64_t>& revoked() const { return revoked_; }
   void revoke(const std::set<std::string>& names);
   // From a proven address.
   [[nodiscard]] EdgeStanding hear(Instant now, const Event& event, const Address& from,

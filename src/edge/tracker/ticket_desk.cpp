@@ -44,6 +44,9 @@ Refusal TicketDesk::admit(Instant now, const Event& event, const Address& from, 
     if (seats_.size() >= capacity_ || !checks_.take(now, from)) return Refusal::kBusy;
     seat = check(now, event.wall_clock, from, request);
   }
+  if (seat && (*seat)->second.relay && event.revoked_edges &&
+      event.revoked_edges->contains((*seat)->second.edge))
+    seat = tl::unexpected{Flaw::kExpired};
   if (!seat) {
     reply.flaw = seat.error();
     return Refusal::kTicket;
@@ -54,7 +57,8 @@ Refusal TicketDesk::admit(Instant now, const Event& event, const Address& from, 
   reply.net_folder =
       ticket::mask_folder(crypto_, (*seat)->second.ticket, *reply.pass,
                           secrets_->net_folder(crypto_, ticket::read_pass(*reply.pass).issued));
-  if (const auto& relay = (*seat)->second.relay) reply.secrets = secrets_->wrap(crypto_, *relay);
+  if (const auto& relay = (*seat)->second.relay; relay && event.revoked_edges)
+    reply.secrets = secrets_->wrap(crypto_, *relay);
   return Refusal::kNone;
 }
 
@@ -146,7 +150,10 @@ TicketDesk::Found TicketDesk::check(Instant now, EventTime wall_clock, const Add
           .expires = now + (valid->expires - wall_clock),
           .ticket = crypto_.hash(*text, {}),
           .handovers = seat.handovers};
-  if (valid->relay) seat.relay = request.ticket->sender;
+  if (valid->relay) {
+    seat.relay = request.ticket->sender;
+    seat.edge = tag_of_edge(crypto_, valid->seat);
+  }
   by_address_[from] = found;
   return found;
 }

@@ -19,6 +19,9 @@ class TicketDesk {
     std::optional<ticket::PublicKeys> keys;
     std::optional<EventTime> time;
     EventTime wall_clock;
+    // A relay's ticket whose subject is such a name has expired. A shard knows none, and so passes no secrets
+    // on.
+    const std::set<std::uint64_t>* revoked_edges = nullptr;
   };
 
   struct Holding {
@@ -69,6 +72,7 @@ class TicketDesk {
     Digest ticket{};
     TokenBucket handovers;
     std::optional<Key> relay;  // To seal the secrets to.
+    std::uint64_t edge = 0;    // For a relay, the tag of its subject.
   };
   using Seats = std::map<std::uint64_t, Seat>;
   using Found = tl::expected<Seats::iterator, ticket::Flaw>;

@@ -32,6 +32,7 @@ struct TrackerConfig {
   std::shared_ptr<AnswerBudget> budget;  // And what it may take of the origin's uplink.
   std::optional<PeerId> shard_relay;     // For one in an edge's shard: the relay behind the same port.
   std::vector<Address> registries;       // For a shard: the link's trackers, at which it claims seats.
+  std::optional<Key> secret;             // See ticket::own_trackers_secret(). By default a random one.
 };
 
 // A request from a host that has proved its address.

@@ -24,7 +24,7 @@ void Tracker::handle_claims(Instant now, const Address& from, const tracking::Se
 Refusal Tracker::check_ticket(Instant now, const Address& from, const Request& request, Reply& reply) {
   const tracking::TicketDesk::Event event{
       origin_.ticket_keys(), origin_.run() ? std::optional{origin_.run()->clock.estimate(now)} : std::nullopt,
-      origin_.wall_clock(now)};
+      origin_.wall_clock(now), config_.shard_relay ? nullptr : &edges_.revoked()};
   const Refusal refusal = desk_.admit(now, event, from, request, reply);
   const auto held = event.keys ? desk_.holding(from) : std::nullopt;
   if (refusal != Refusal::kNone || !held) return refusal;
@@ -39,6 +39,7 @@ Refusal Tracker::check_ticket(Instant now, const Address& from, const Request& r
   }
   if (standing == Door::Standing::kGranted) return Refusal::kNone;
   reply.pass.reset();
+  reply.secrets.reset();
   if (standing != Door::Standing::kRefused) return request.wants_pass ? Refusal::kNoOrigin : Refusal::kNone;
   desk_.release(from);
   reply.flaw = ticket::Flaw::kInUse;

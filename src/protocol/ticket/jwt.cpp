@@ -69,6 +69,12 @@ std::string seat_of(const Json& claims, std::string_view token) {
   return std::string{token};
 }
 
+// It is compared as text, since the signer must be known before anything is parsed.
+const std::string& channels_header() {
+  static const std::string header = to_part({{"alg", "EdDSA"}, {"kid", "mixcast:channel"}, {"typ", "JWT"}});
+  return header;
+}
+
 // Nothing is parsed as JSON before the signature has held.
 tl::expected<Json, Flaw> signed_claims(const Crypto& crypto, const Key& issuer, std::string_view token) {
   if (token.size() > kMaxTicketBytes || std::ranges::count(token, '.') != 2)
@@ -108,7 +114,9 @@ std::string write_ticket(const Crypto& crypto, const EventKey& issuer, const Cha
   Json claims{
       {"aud", to_hex(channel)}, {"sub", ticket.seat}, {"exp", ticket.expires.time_since_epoch() / 1s}};
   if (ticket.relay) claims["scope"] = kRelayScope;
-  const std::string body = to_part({{"alg", "EdDSA"}, {"typ", "JWT"}}) + '.' + to_part(claims);
+  const bool is_channels = ticket.relay && issuer.channel == channel;
+  const std::string body =
+      (is_channels ? channels_header() : to_part({{"alg", "EdDSA"}, {"typ", "JWT"}})) + '.' + to_part(claims);
   return body + '.' + to_base64url(crypto.sign_plain(issuer, bytes_of(body)));
 }
 
@@ -121,7 +129,7 @@ tl::expected<Ticket, Flaw> read_ticket(const Crypto& crypto, const Key& issuer, 
     if (error != std::errc{} || end != token.data() + token.size()) return tl::unexpected{Flaw::kMalformed};
     token = token.substr(0, mark);
   }
-  const auto claims = signed_claims(crypto, issuer, token);
+  const auto claims = signed_claims(crypto, token.starts_with(channels_header()) ? channel : issuer, token);
   if (!claims) return tl::unexpected{claims.error()};
   const auto expires = time_of(member(*claims, "exp"));
   if (!expires) return tl::unexpected{Flaw::kMalformed};

@@ -21,6 +21,7 @@ struct Ticket {
 
 // JSON holds only UTF-8. Names that differ in other bytes would become one seat.
 [[nodiscard]] bool is_writable_seat(const std::string& seat);
+// A relay's ticket may be signed by the channel's own key. It then holds whoever issues the viewers' tickets.
 [[nodiscard]] std::string write_ticket(const Crypto& crypto, const EventKey& issuer, const ChannelId& channel,
                                        const Ticket& ticket);
 [[nodiscard]] tl::expected<Ticket, Flaw> read_ticket(const Crypto& crypto, const Key& issuer,

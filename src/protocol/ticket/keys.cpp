@@ -43,8 +43,11 @@ Secrets::Secrets(const Crypto& crypto, const Seed& seed, const Key& issuer)
       passes_(crypto.event_key(crypto.derive(seed, "passes"))),
       public_keys_{crypto.public_key(envelopes_), passes_.channel} {}
 
-Secrets Secrets::of_event(const Crypto& crypto, const EventKey& event, const Key& issuer) {
-  return {crypto, crypto.hmac(crypto.derive(seed_of(event), "ticket secrets"), issuer), issuer};
+Secrets Secrets::of_event(const Crypto& crypto, const EventKey& event, const Key& issuer,
+                          const std::set<std::uint64_t>& revoked_edges) {
+  std::string purpose = "ticket secrets";
+  for (const std::uint64_t tag : revoked_edges) purpose += ' ' + std::to_string(tag);
+  return {crypto, crypto.hmac(crypto.derive(seed_of(event), purpose), issuer), issuer};
 }
 
 std::optional<Secrets> Secrets::unwrap(const Crypto& crypto, const Key& secret, const Envelope& envelope,
@@ -81,6 +84,10 @@ Tag Secrets::net_folder(const Crypto& crypto, EventTime issued) const {
 
 EventKey own_issuer(const Crypto& crypto, const EventKey& event) {
   return crypto.event_key(crypto.derive(seed_of(event), "ticket issuer"));
+}
+
+Key own_trackers_secret(const Crypto& crypto, const EventKey& event) {
+  return crypto.derive(seed_of(event), "own trackers");
 }
 
 }  // namespace mixcast::ticket

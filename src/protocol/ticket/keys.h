@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "base/crypto/crypto.h"
 
 // The keys of an event with tickets:
@@ -35,8 +37,10 @@ inline constexpr Duration kFolderPeriod = 1min;
 // All that it takes to check tickets and to issue passes.
 class Secrets {
  public:
-  // Another issuer gives other secrets, which shuts out trackers that are no longer named.
-  static Secrets of_event(const Crypto& crypto, const EventKey& event, const Key& issuer);
+  // Another issuer gives other secrets, which shuts out trackers that are no longer named. So does another
+  // set of revoked edges.
+  static Secrets of_event(const Crypto& crypto, const EventKey& event, const Key& issuer,
+                          const std::set<std::uint64_t>& revoked_edges = {});
   // Nothing unless they are the secrets of `expected`.
   static std::optional<Secrets> unwrap(const Crypto& crypto, const Key& secret, const Envelope& envelope,
                                        const PublicKeys& expected);
@@ -63,5 +67,7 @@ class Secrets {
 
 // For an organizer who has no login service: `mixcast ticket` signs with it.
 [[nodiscard]] EventKey own_issuer(const Crypto& crypto, const EventKey& event);
+// The X25519 secret of every tracker that runs beside the event's key.
+[[nodiscard]] Key own_trackers_secret(const Crypto& crypto, const EventKey& event);
 
 }  // namespace mixcast::ticket
