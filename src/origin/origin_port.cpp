@@ -52,7 +52,7 @@ void OriginPort::review(Instant now, EventTime wall_clock, const OriginStats& st
 void OriginPort::follow_revocations() {
   auto names = read_revocations(options_.data);
   if (names) revoked_by_file_ = {names->begin(), names->end()};
-  if (shared_port_) tracker()->revoke_edges(revoked_by_file_);
+  if (shared_port_) tracker()->suspend_edges(revoked_by_file_);
   std::vector<std::uint64_t> tags = revoked_by_flag_;
   for (const std::string& name : revoked_by_file_) tags.push_back(tracking::tag_of_edge(real_crypto(), name));
   if (tags.size() > tracking::kMaxRevokedEdges) {

@@ -129,5 +129,18 @@ TEST_F(SettingsRestart, RemovingItsLineLiftsARevocation) {
   EXPECT_EQ(run().settings.revoked_edges, Names{"rome"});
 }
 
+TEST_F(SettingsRestart, ARevocationBesideSettingsOfTheOldFormatHoldsUnlessItWasLiftedSince) {
+  const auto restore = [&] {
+    std::filesystem::create_directory(folder_ / kSettingsFolder);
+    std::ofstream{Path{folder_ / kSettingsFolder} / "settings.json"} << R"({"revision": 3})";
+    std::ofstream{revocations_} << "oslo\n";
+    return run().settings;
+  };
+  EXPECT_EQ(merge(restore(), *parse_settings(R"({"revision": 9})")).revoked_edges, Names{"oslo"});
+  std::ofstream{revocations_} << "\n";
+  const Settings lifted = run().settings;
+  EXPECT_EQ(merge(restore(), lifted).revoked_edges, Names{});
+}
+
 }  // namespace
 }  // namespace mixcast::api

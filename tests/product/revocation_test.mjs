@@ -5,7 +5,7 @@ import { join } from "node:path";
 import { describe, it } from "node:test";
 
 import { Api } from "./api.mjs";
-import { credentialFor, startEdge } from "./edges.mjs";
+import { credentialFor, flowing, startEdge, startViewer } from "./edges.mjs";
 import { Show, until } from "./harness.mjs";
 import { Pair, succeeds } from "./pair.mjs";
 
@@ -42,6 +42,38 @@ describe("a revocation", { concurrency: true }, () => {
     writeFileSync(at("data1/revoked-edges"), "rome\n");
     await lists("data0", "rome\n");
   });
+
+  story("that was lifted while a server was away ends no edge when that server returns", async (show, pair, at) => {
+    for (const index of [0, 1]) await start(pair, index);
+    await credentialFor(show, "oslo", "--revoke", "--data", "data1");
+    await until("both have it", () => readFileSync(at("data0/revoked-edges"), "utf8") === "oslo\n");
+    for (const index of [1, 0]) await pair.servers[index].stop();
+    writeFileSync(at("data0/revoked-edges"), "");
+    const first = await start(pair, 0);
+    const edge = await startEdge(show, "oslo");
+    const lists = (api) => until("the edge is listed", async () => (await api.get("edges")).edges.length === 1);
+    await lists(first);
+    await lists(await start(pair, 1));
+    assert.equal(await edge.stop(), 0);
+  });
+
+  it("voids the edge's ticket, and the others play on under the new secrets of the next run", () =>
+    Show.of(async (show) => {
+      show.atEventEnd = [];
+      const broadcast = () => show.broadcast("--no-port-mapping", "--input", "test", "--tickets");
+      const origin = await broadcast();
+      const startWith = async (name, subject) => startEdge(show, name, "--ticket", await show.ticket("--relay", "--subject", subject));
+      const good = await startWith("rome", "rome");
+      const stream = await flowing(show, good.url, `ticket=${await show.ticket()}`);
+      const fan = startViewer(show, "fan", "--ticket", await show.ticket());
+      await until("the fan plays", () => fan.of("played").length > 0);
+      await credentialFor(show, "oslo", "--revoke", "--data", show.data);
+      await origin.stop();
+      await broadcast();
+      await (await startWith("oslo-2", "oslo")).says(/ticket has expired/);
+      const [streamed, played] = [stream.segments.length, fan.of("played").length];
+      await until("both play on", () => stream.segments.length > streamed + 150 && fan.of("played").length > played + 150);
+    }));
 
   it("with the key of another channel is refused", () =>
     Show.of(async (show) => {

@@ -35,6 +35,18 @@ TEST(Jwt, ReadsWhatItWrites) {
   EXPECT_EQ(ticket.expires, kNow + 1h);
 }
 
+TEST(Jwt, TheChannelsKeyIssuesARelaysTicketWhoeverIssuesTheOthers) {
+  const EventKey own = real_crypto().event_key({2});
+  const auto is_good = [&](const EventKey& signer, bool relay) {
+    const std::string text = write_ticket(real_crypto(), signer, own.channel, {"oslo", kNow + 1h, relay});
+    return read_ticket(real_crypto(), kIssuer.channel, own.channel, text, kNow).has_value();
+  };
+  EXPECT_TRUE(is_good(own, true));
+  EXPECT_TRUE(is_good(kIssuer, true));
+  EXPECT_FALSE(is_good(own, false));
+  EXPECT_FALSE(is_good(real_crypto().event_key({3}), true));
+}
+
 TEST(Jwt, TheSeatIsTheSubjectOrElseTheIdOrElseTheToken) {
   EXPECT_EQ(read(token(claims(R"(,"sub":"ada","jti":"1")"))).value().seat, "ada");
   EXPECT_EQ(read(token(claims(R"(,"sub":42)"))).value().seat, "42");

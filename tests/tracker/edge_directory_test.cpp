@@ -51,6 +51,14 @@ TEST_F(Directory, ARevocationTakesEffectAtOnce) {
   EXPECT_EQ(hear(signed_report()), EdgeStanding::kRevoked);
 }
 
+TEST_F(Directory, AListFromAnOldDiskKeepsAnEdgeOutOnlyUntilItIsCorrected) {
+  edges_.suspend({"paris-1"});
+  EXPECT_EQ(hear(signed_report()), EdgeStanding::kUnproven);
+  EXPECT_FALSE(edges_.take_place(now_));
+  edges_.suspend({});
+  EXPECT_EQ(hear(signed_report()), EdgeStanding::kListed);
+}
+
 TEST_F(Directory, AReplayKeepsNoDeadEdgeListedAndItsNameIsThenFree) {
   const SignedEdgeReport last = signed_report();
   const Address other = Address::v4(0xc0000202, 1);

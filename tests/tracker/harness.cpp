@@ -78,18 +78,20 @@ Host& World::add_origin(OriginOptions options) {
 
 void World::restart_origin(Host& host, OriginOptions options) {
   host.contact.id = PeerId{random_.next()};
-  const AnnouncerConfig config{.key = key_,
-                               .trackers = trackers_,
-                               .delay = 1500ms,
-                               .wall_clock = kEpoch + now_ + options.wall_clock_error,
-                               .last_stored = options.last_stored,
-                               .key_is_new = options.key_is_new,
-                               .last_term = options.last_term,
-                               .last_number = options.last_number,
-                               .own_tickets = options.tickets,
-                               .net_cap = options.net_cap,
-                               .own_tracker = options.own_tracker,
-                               .last_moment = options.last_moment};
+  AnnouncerConfig config{.key = key_,
+                         .trackers = trackers_,
+                         .delay = 1500ms,
+                         .wall_clock = kEpoch + now_ + options.wall_clock_error,
+                         .last_stored = options.last_stored,
+                         .key_is_new = options.key_is_new,
+                         .last_term = options.last_term,
+                         .last_number = options.last_number,
+                         .own_tickets = options.tickets,
+                         .net_cap = options.net_cap,
+                         .own_tracker = options.own_tracker,
+                         .last_moment = options.last_moment};
+  if (options.trackers_are_partners) config.partners_trackers = trackers_;
+  config.elected = options.elected;
   call(host, [&](Instant now) {
     host.origin = std::make_unique<Announcer>(now, real_crypto(), config, host.contact.id, next_seed());
   });

@@ -64,6 +64,8 @@ struct OriginOptions {
   Term last_term = 0;
   SegmentId last_number = 0;
   std::optional<EventTime> last_moment;
+  bool trackers_are_partners = false;
+  bool elected = false;
 };
 
 // Trackers, origins and viewers on a small simulated network, with real cryptography.

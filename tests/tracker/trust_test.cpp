@@ -1,4 +1,4 @@
-// What trackers and relays are trusted with. All are known issues.
+// What trackers and relays are trusted with.
 
 #include <gtest/gtest.h>
 
@@ -24,11 +24,9 @@ bool can_let_a_stranger_in(const ticket::Secrets* secrets, const Host& origin) {
 }
 
 // It answers the origin before the tracker does, with a key of its own.
-TEST(Trust, WhoeverReadsATrackersPathCannotLetAnyoneIn) {
-  World world(1);
-  const Host& origin = world.add_origin({.tickets = true});
+bool path_can_let_a_stranger_in(World& world, const Host& origin) {
   world.run_for(1s);
-  ASSERT_TRUE(origin.origin->first_segment());
+  EXPECT_TRUE(origin.origin->first_segment());
 
   const Key secret{6};
   std::optional<ticket::Secrets> stolen;
@@ -46,8 +44,59 @@ TEST(Trust, WhoeverReadsATrackersPathCannotLetAnyoneIn) {
     world.inject({packet.to, packet.from, encoded(world, status)});
   };
   world.run_for(1s);
+  world.wiretap = nullptr;
+  return can_let_a_stranger_in(stolen ? &*stolen : nullptr, origin);
+}
 
-  known_issue([&] { EXPECT_FALSE(can_let_a_stranger_in(stolen ? &*stolen : nullptr, origin)); });
+std::string relays_ticket(const World& world, const std::string& subject) {
+  return ticket::write_ticket(real_crypto(), world.key(), world.key().channel, {subject, kEpoch + 1h, true});
+}
+
+TEST(Trust, WhoeverReadsATrackersPathCannotLetAnyoneIn) {
+  World world(1);
+  const bool can = path_can_let_a_stranger_in(world, world.add_origin({.tickets = true}));
+  known_issue([&] { EXPECT_FALSE(can); });
+}
+
+TEST(Trust, OnlyAPartnersTrackerCanReadTheSecretsThatAreSentToIt) {
+  World world(1, {.secret = ticket::own_trackers_secret(real_crypto(), World{1}.key())});
+  EXPECT_FALSE(
+      path_can_let_a_stranger_in(world, world.add_origin({.tickets = true, .trackers_are_partners = true})));
+  const Host& relay = world.add_viewer({}, relays_ticket(world, "oslo"));
+  world.run_for(1s);
+  EXPECT_NE(relay.viewer->wallet().pass(), nullptr);
+}
+
+TEST(Trust, ARevokedEdgeHasNoSecretsOfTheNextRun) {
+  World world(1);
+  Host& origin = world.add_origin({.tickets = true});
+  const Host& revoked = world.add_viewer({}, relays_ticket(world, "oslo"));
+  const Host& good = world.add_viewer({}, relays_ticket(world, "rome"));
+  world.run_for(2s);
+  const ticket::Secrets kept = *revoked.viewer->wallet().secrets();
+  world.restart_origin(origin, {.tickets = true});
+  origin.origin->set_revoked_edges({tag_of_edge(real_crypto(), "oslo")});
+  world.run_for(10s);
+
+  EXPECT_FALSE(can_let_a_stranger_in(&kept, origin));
+  EXPECT_FALSE(can_let_a_stranger_in(revoked.viewer->wallet().secrets(), origin));
+  EXPECT_TRUE(can_let_a_stranger_in(good.viewer->wallet().secrets(), origin));
+}
+
+TEST(Trust, AStandbyKeepsTheSecretsOfTheEventThatIsOnAir) {
+  World world(1);
+  Host& primary = world.add_origin({.tickets = true});
+  const Host& standby = world.add_origin({.tickets = true, .elected = true});
+  world.run_for(2s);
+  for (Announcer* each : {primary.origin.get(), standby.origin.get()}) each->set_revoked_edges({1});
+  EXPECT_EQ(standby.origin->ticket_keys(), primary.origin->ticket_keys());
+
+  world.call(primary,
+             [&](Instant now) { primary.origin->end_event(now, *primary.origin->first_segment() + 1); });
+  world.run_for(1s);
+  standby.origin->set_revoked_edges({1});
+  EXPECT_NE(standby.origin->ticket_keys(), primary.origin->ticket_keys());
+  EXPECT_EQ(standby.origin->ticket_rule(), primary.origin->ticket_rule());
 }
 
 TEST(Trust, NorCanARelay) {

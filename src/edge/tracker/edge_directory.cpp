@@ -78,6 +78,11 @@ void EdgeDirectory::revoke(const std::set<std::string>& names) {
   for (const std::string& name : names) set_revoked({tag_of_edge(crypto_, name)});
 }
 
+void EdgeDirectory::suspend(const std::set<std::string>& names) {
+  suspended_ = names;
+  for (const std::string& name : names) edges_.erase(name);
+}
+
 EdgeStanding EdgeDirectory::hear(Instant now, const Event& event, const Address& from,
                                  const SignedEdgeReport& held) {
   const EdgeCertificate& certificate = held.report.certificate;
@@ -87,6 +92,7 @@ EdgeStanding EdgeDirectory::hear(Instant now, const Event& event, const Address&
   if (!is_authentic(crypto_, channel_, held)) return EdgeStanding::kForged;
   if (event.wall_clock >= certificate.expires) return EdgeStanding::kExpired;
   if (revoked_.contains(tag_of_edge(crypto_, certificate.name))) return EdgeStanding::kRevoked;
+  if (suspended_.contains(certificate.name)) return EdgeStanding::kUnproven;
   if (known != edges_.end() && !familiar && now - known->second.heard <= kSilence)
     return EdgeStanding::kNameInUse;
   if (familiar && held.report.token == known->second.report.token &&

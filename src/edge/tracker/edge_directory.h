@@ -31,6 +31,9 @@ class EdgeDirectory {
 
   // For good, so that a revocation outlasts a takeover by an origin that was not told of it.
   void set_revoked(const std::vector<std::uint64_t>& tags);
+  // From a list that may be out of date, and in place of the last such. They are neither listed nor told to
+  // exit.
+  void suspend(const std::set<std::string>& names);
   [[nodiscard]] const std::set<std::uint64_t>& revoked() const { return revoked_; }
   void revoke(const std::set<std::string>& names);
   // From a proven address.
@@ -66,6 +69,7 @@ class EdgeDirectory {
   Random random_;
   std::map<std::string, Entry> edges_;  // By name.
   std::set<std::uint64_t> revoked_;
+  std::set<std::string> suspended_;
   FairRate verifications_{1000};
 };
 

@@ -90,6 +90,7 @@ class Tracker final : public Node {
   void tell_latecomers() { origin_.tell_latecomers(); }
   // By their names, for as long as this tracker lives.
   void revoke_edges(const std::set<std::string>& names) { edges_.revoke(names); }
+  void suspend_edges(const std::set<std::string>& names) { edges_.suspend(names); }
   void tell_edges(tracking::BulletinBoard::Posting posting) { board_.post(std::move(posting)); }
 
   // These are for a shard, which no origin announces to.

@@ -12,6 +12,8 @@ namespace mixcast::api {
 namespace {
 
 constexpr Duration kConfirmationPatience = 10s;
+// Above the stamps that are counts, and below the time of any lift.
+constexpr EventTime kImported{24h};
 
 Fd open_folder(const Path& path) { return Fd{::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)}; }
 
@@ -27,10 +29,12 @@ bool RevocationFile::read_into(Settings& settings) {
   const auto is_there = [&] { return access((data_ / kRevocationsFile).c_str(), F_OK) == 0; };
   const bool was_there = is_there();
   const auto lines = read_revocations(data_);
-  if (!lines || *lines == lines_) return false;
+  if (!lines) return false;
+  const EventTime added = std::exchange(is_import_, false) ? kImported : wall_clock();
+  if (*lines == lines_) return false;
   for (const std::string& name : *lines) {
     if (std::ranges::count(*lines, name) > std::ranges::count(lines_, name))
-      settings.set_revoked(name, true, wall_clock());
+      settings.set_revoked(name, true, added);
   }
   // With the lowest stamp, it lifts only the revocation that this server knows of.
   for (const std::string& name : std::exchange(lines_, *lines)) {

@@ -12,9 +12,10 @@ inline constexpr const char* kSettingsFolder = "api";
 // that is removed lifts the revocation. A file that is missing or cannot be read changes nothing.
 class RevocationFile {
  public:
-  // `lines` are those that the settings in `settings_folder` take into account.
-  RevocationFile(Path settings_folder, std::vector<std::string> lines)
-      : settings_folder_(std::move(settings_folder)), lines_(std::move(lines)) {}
+  // `lines` are those that the settings in `settings_folder` take into account. With `is_import`, those
+  // settings are from before they held revocations.
+  RevocationFile(Path settings_folder, std::vector<std::string> lines, bool is_import)
+      : settings_folder_(std::move(settings_folder)), lines_(std::move(lines)), is_import_(is_import) {}
 
   // Returns whether the file had changed.
   bool read_into(Settings& settings);
@@ -27,6 +28,7 @@ class RevocationFile {
   Path settings_folder_;
   Path data_ = settings_folder_.parent_path();
   std::vector<std::string> lines_;
+  bool is_import_;
   std::optional<Fd> lock_;  // It tells revoke_and_confirm() that a server runs.
   std::string complaint_;
 };

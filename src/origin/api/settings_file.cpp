@@ -18,12 +18,14 @@ constexpr std::size_t kMaxFileBytes = 1'000'000;
 struct OwnPart {
   Values flags;
   std::vector<std::string> revocation_lines;
+  bool has_revocations = true;
 };
 
 Result<OwnPart> parse_own_part(const std::string& text) {
   try {
     const auto json = nlohmann::json::parse(text);
-    return OwnPart{json.value("flags", Values{}), json.value("revocation_lines", std::vector<std::string>{})};
+    return OwnPart{json.value("flags", Values{}), json.value("revocation_lines", std::vector<std::string>{}),
+                   json.contains("revocation_lines")};
   } catch (const nlohmann::json::exception&) {
     return fail("it is damaged");
   }
@@ -66,7 +68,8 @@ Result<SettingsFile> SettingsFile::open(Path folder, const Values& flags) {
   }
   file.flag_digests_.merge(own->flags);
   file.revocation_lines_ = std::move(own->revocation_lines);
-  file.is_stale_ = !file.changed_flags_.empty();
+  file.predates_revocations_ = !own->has_revocations;
+  file.is_stale_ = file.predates_revocations_ || !file.changed_flags_.empty();
   return file;
 }
 

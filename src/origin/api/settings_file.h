@@ -19,6 +19,7 @@ class SettingsFile {
   [[nodiscard]] const Values& changed_flags() const { return changed_flags_; }
   // The lines of `revoked-edges` that the saved settings take into account.
   [[nodiscard]] const std::vector<std::string>& revocation_lines() const { return revocation_lines_; }
+  [[nodiscard]] bool predates_revocations() const { return predates_revocations_; }
   // After a failure the file says what it said before, as far as the disk allows.
   Result<> save(const Settings& settings, const std::vector<std::string>& revocation_lines);
 
@@ -31,6 +32,7 @@ class SettingsFile {
   Values flag_digests_;
   Values changed_flags_;
   std::vector<std::string> revocation_lines_;
+  bool predates_revocations_ = false;
   bool is_stale_ = true;  // The file may differ from these members.
 };
 

@@ -156,7 +156,8 @@ class Director {
     shown.event = event_number();
     if (page_.has_begun()) shown.starts_at.clear();
     if (options_.page.past.window > 0s && options_.page.web.listen) shown.past_port = page_.port();
-    tracker.revoke_edges(now->settings.revoked_edges);
+    // Until etcd has been read, they may come from an old disk.
+    if (now->current_at > kLongAgo) tracker.revoke_edges(now->settings.revoked_edges);
     tracker.tell_edges(
         {2 * now->settings.revision + int{acts}, now->settings.drained_edges, page_documents_.write(shown)});
   }
@@ -277,6 +278,7 @@ std::string with_hint(const std::string& error) {
 void add_partners_trackers(BroadcastOptions& options, Identity& identity) {
   std::vector<Address>& trackers = options.config.event.trackers;
   std::erase(options.origin.standby.partners, identity.address);
+  options.config.event.partners_trackers = options.origin.standby.partners;
   for (const Address& partner : options.origin.standby.partners) {
     if (std::ranges::count(trackers, partner) > 0) continue;
     trackers.push_back(partner);

@@ -18,7 +18,7 @@ class Partnership final : public Node {
         inner_(inner),
         origin_(origin),
         departure_(now, member_) {
-    if (const auto keys = origin.announcer().ticket_keys()) health_.gate = Reader{keys->passes}.u64() | 1;
+    health_.gate = origin.announcer().ticket_rule();
   }
 
   void handle_datagram(Instant now, const Datagram& datagram) override;

@@ -39,17 +39,35 @@ Announcer::Announcer(Instant now, const Crypto& crypto, AnnouncerConfig config, 
       may_warn_(now + kFirstWarning) {
   if (config_.own_tickets && !config_.ticket_issuer)
     config_.ticket_issuer = ticket::own_issuer(crypto, config_.key).channel;
-  if (config_.ticket_issuer) {
-    secrets_ = ticket::Secrets::of_event(crypto, config_.key, *config_.ticket_issuer);
-    pass_ = ticket::sign_pass(crypto, secrets_->passes(), self,
-                              {static_cast<std::uint64_t>(self), ticket::kForever, ticket::kForever});
-  }
+  make_secrets();
   for (const Address& address : config_.trackers) {
     const auto token = derive_random(crypto, seed, "token for " + address.to_string()).next();
     sessions_.push_back(
         {.address = address, .matcher = Matcher{static_cast<std::uint32_t>(token)}, .due = now});
   }
   reschedule();
+}
+
+void Announcer::make_secrets() {
+  if (!config_.ticket_issuer) return;
+  secrets_ = ticket::Secrets::of_event(*crypto_, config_.key, *config_.ticket_issuer,
+                                       {config_.revoked_edges.begin(), config_.revoked_edges.end()});
+  pass_ = ticket::sign_pass(*crypto_, secrets_->passes(), self_,
+                            {static_cast<std::uint64_t>(self_), ticket::kForever, ticket::kForever});
+}
+
+// New secrets void every viewer's pass, which a failover should be spared.
+void Announcer::set_revoked_edges(std::vector<std::uint64_t> tags) {
+  config_.revoked_edges = std::move(tags);
+  const bool are_in_use = others_beacon_ && !others_beacon_->end && others_beacon_->tickets == ticket_keys();
+  if (!beacon_ && !(config_.elected && are_in_use)) make_secrets();
+}
+
+std::uint64_t Announcer::ticket_rule() const {
+  if (!config_.ticket_issuer) return 0;
+  return Reader{ticket::Secrets::of_event(*crypto_, config_.key, *config_.ticket_issuer).public_keys().passes}
+             .u64() |
+         1;
 }
 
 void Announcer::set_spare_lanes(int count) { spare_lanes_ = count; }
@@ -246,7 +264,12 @@ bool Announcer::handle_status(Instant now, Instant arrived, Session& session, co
   session.asked = *sent;
   session.audience = status.audience;
   if (foreign) highest_term_ = std::max(highest_term_, status.beacon->beacon.term);
-  session.key = status.key;
+  if (foreign && edition_of(status.beacon->beacon) > (others_beacon_ ? edition_of(*others_beacon_) : 0))
+    others_beacon_ = status.beacon->beacon;
+  // Whoever can read the path could answer with a key of their own.
+  session.key = std::ranges::count(config_.partners_trackers, session.address) > 0 && status.key
+                    ? crypto_->public_key(ticket::own_trackers_secret(*crypto_, config_.key))
+                    : status.key;
   note_earlier(status.published.value_or(0));
   if (foreign) note_earlier(status.beacon->beacon);
   if (has_news) note_earlier(status.receipt->number);

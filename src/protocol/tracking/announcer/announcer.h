@@ -30,6 +30,7 @@ struct AnnouncerConfig {
   Rate net_cap;                              // See Claim.
   std::optional<Address> own_tracker;        // The one that shares this host, and so its wall clock.
   std::vector<std::uint64_t> revoked_edges;  // See Claim.
+  std::vector<Address> partners_trackers;    // They have ticket::own_trackers_secret().
   // The latest time that its folder names, if that is no copy and lacks nothing.
   std::optional<EventTime> last_moment;
 };
@@ -50,7 +51,8 @@ class Announcer {
   // How many more standing orders the origin could take.
   void set_spare_lanes(int count);
   void set_level(Instant now, const Level& level);
-  void set_revoked_edges(std::vector<std::uint64_t> tags) { config_.revoked_edges = std::move(tags); }
+  // Before its run, this changes the tickets' secrets, unless a partner is on air with them.
+  void set_revoked_edges(std::vector<std::uint64_t> tags);
   void note_published(SegmentId id) { published_ = id; }
   // Of the runs before ours, as far as trackers and viewers have told, also since we began: the highest
   // number that was published, and the highest that ended an event. 0 if there is none. A rival that has won
@@ -99,6 +101,8 @@ class Announcer {
   // Only once first_segment() is known.
   [[nodiscard]] EventTime event_time(Instant now) const;
   [[nodiscard]] std::optional<ticket::PublicKeys> ticket_keys() const;
+  // The same for all origins that ask for the same tickets. Zero for none.
+  [[nodiscard]] std::uint64_t ticket_rule() const;
   // The origin's own. Null in an event without tickets.
   [[nodiscard]] const ticket::SignedPass* pass() const { return secrets_ ? &pass_ : nullptr; }
   [[nodiscard]] std::uint64_t dropped() const { return dropped_; }
@@ -130,6 +134,7 @@ class Announcer {
   void note_earlier(SegmentId published);
   void note_earlier(const Beacon& beacon);
   void take_testimony(Instant now, Instant sent, Session& session, const tracking::Status& status);
+  void make_secrets();
   void try_to_start(Instant now);
   void begin_lone_run(Instant now, EventTime start, EventTime credited,
                       std::span<const tracking::Testimony> testimonies);
@@ -151,6 +156,7 @@ class Announcer {
   Instant created_;
   std::optional<ticket::Secrets> secrets_;
   ticket::SignedPass pass_{};
+  std::optional<Beacon> others_beacon_;  // The newest.
   std::vector<Session> sessions_;
   std::uint64_t siblings_secret_;
   tracking::LastResort last_resort_;
