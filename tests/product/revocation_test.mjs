@@ -47,8 +47,10 @@ describe("a revocation", { concurrency: true }, () => {
     for (const index of [0, 1]) await start(pair, index);
     await credentialFor(show, "oslo", "--revoke", "--data", "data1");
     await until("both have it", () => readFileSync(at("data0/revoked-edges"), "utf8") === "oslo\n");
-    for (const index of [1, 0]) await pair.servers[index].stop();
+    await pair.servers[1].stop();
     writeFileSync(at("data0/revoked-edges"), "");
+    await until("it is lifted", () => JSON.parse(readFileSync(at("data0/api/settings.json"))).revoked_edges.length === 0);
+    await pair.servers[0].stop();
     const first = await start(pair, 0);
     const edge = await startEdge(show, "oslo");
     const lists = (api) => until("the edge is listed", async () => (await api.get("edges")).edges.length === 1);

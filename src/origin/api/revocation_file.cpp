@@ -71,8 +71,8 @@ Result<bool> revoke_and_confirm(const Path& data, const std::string& name) {
     // The server may replace the file at this very moment. The line is then added again.
     for (; host_now() - began < kConfirmationPatience; std::this_thread::sleep_for(20ms)) {
       const auto saved = SettingsFile::open(data / kSettingsFolder, {});
-      if (saved && saved->saved().revoked_edges.contains(name) &&
-          std::ranges::count(saved->revocation_lines(), name) >= std::ranges::count(*lines, name))
+      if (saved && saved->saved().revoked_edges.contains(name) && saved->revocation_lines() &&
+          std::ranges::count(*saved->revocation_lines(), name) >= std::ranges::count(*lines, name))
         return true;
       if (std::ranges::count(*lines, name) == 0 || read_revocations(data) != lines) break;
       if (!server_runs(data / kSettingsFolder)) return false;

@@ -12,10 +12,11 @@ inline constexpr const char* kSettingsFolder = "api";
 // that is removed lifts the revocation. A file that is missing or cannot be read changes nothing.
 class RevocationFile {
  public:
-  // `lines` are those that the settings in `settings_folder` take into account. With `is_import`, those
-  // settings are from before they held revocations.
-  RevocationFile(Path settings_folder, std::vector<std::string> lines, bool is_import)
-      : settings_folder_(std::move(settings_folder)), lines_(std::move(lines)), is_import_(is_import) {}
+  // `lines` are those that the settings in `settings_folder` take into account, if they hold revocations.
+  RevocationFile(Path settings_folder, const std::optional<std::vector<std::string>>& lines)
+      : settings_folder_(std::move(settings_folder)),
+        lines_(lines.value_or(std::vector<std::string>{})),
+        is_import_(!lines) {}
 
   // Returns whether the file had changed.
   bool read_into(Settings& settings);

@@ -17,9 +17,11 @@ class SettingsFile {
   [[nodiscard]] const Settings& saved() const { return saved_; }
   // The flags that are given, and differ from what the file says that they were when they were given last.
   [[nodiscard]] const Values& changed_flags() const { return changed_flags_; }
-  // The lines of `revoked-edges` that the saved settings take into account.
-  [[nodiscard]] const std::vector<std::string>& revocation_lines() const { return revocation_lines_; }
-  [[nodiscard]] bool predates_revocations() const { return predates_revocations_; }
+  // The lines of `revoked-edges` that the saved settings take into account. Nothing if those are from before
+  // settings held revocations.
+  [[nodiscard]] std::optional<std::vector<std::string>> revocation_lines() const {
+    return predates_revocations_ ? std::nullopt : std::optional{revocation_lines_};
+  }
   // After a failure the file says what it said before, as far as the disk allows.
   Result<> save(const Settings& settings, const std::vector<std::string>& revocation_lines);
 

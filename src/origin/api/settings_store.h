@@ -81,7 +81,7 @@ class SettingsStore {
   const EventTime started_ = wall_clock();
   // Only for the store's thread.
   SettingsFile file_;
-  RevocationFile revocations_{config_.folder, file_.revocation_lines(), file_.predates_revocations()};
+  RevocationFile revocations_{config_.folder, file_.revocation_lines()};
   std::optional<SharedSettings> shared_;
   Settings settings_;
   bool is_new_ = true;      // Its changed flags are not in `settings_` yet.
