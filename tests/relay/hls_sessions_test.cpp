@@ -82,11 +82,25 @@ TEST(HlsSessions, OnlySessionsThatPlayFillAServer) {
   };
   const std::string playing = open(0);
   for (std::size_t seat = 1; seat < HlsSessions::kMost; ++seat) open(seat);
-  EXPECT_TRUE(sessions.use(EventTime{14s}, playing, true, {}));
+  EXPECT_TRUE(sessions.use(EventTime{14s}, playing, "live.m3u8", {}));
   EXPECT_FALSE(sessions.make_room(EventTime{14s}, "next"));
   EXPECT_TRUE(sessions.make_room(EventTime{14s}, "0"));
   EXPECT_TRUE(sessions.make_room(EventTime{15s}, "next"));
-  EXPECT_TRUE(sessions.use(EventTime{15s}, playing, true, {}));
+  EXPECT_TRUE(sessions.use(EventTime{15s}, playing, "live.m3u8", {}));
+}
+
+TEST(HlsSessions, PlayersAtOneSiteThatKeepShowingOneTicketGetOnePlayersChunks) {
+  HlsSessions sessions{{}};
+  int served = 0;
+  for (int chunk = 0; chunk < 600; ++chunk) {
+    const EventTime now{1h + chunk * 1s};
+    std::array<std::string, 6> folders;
+    for (std::string& folder : folders) folder = sessions.open(now, {"ada", EventTime{2h}}, {}).value();
+    for (const std::string& folder : std::span{folders}.first(5))
+      served += sessions.use(now, folder, fmt::format("{}.ts", chunk), {}).has_value();
+  }
+  EXPECT_GE(served, 600);
+  EXPECT_LE(served, 615);
 }
 
 }  // namespace

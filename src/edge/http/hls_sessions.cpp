@@ -2,12 +2,14 @@
 
 #include "base/crypto/hex.h"
 #include "edge/tracker/door.h"
+#include "edge/tracker/seat_registry.h"
 
 namespace mixcast {
 
 using ticket::Flaw;
 
 constexpr std::size_t kSecretDigits = 24;
+constexpr std::size_t kChunksRemembered = 64;
 
 std::string HlsSessions::Session::folder() const { return fmt::format("{}{:08x}", secret, showings); }
 
@@ -18,6 +20,18 @@ bool HlsSessions::Session::follow(EventTime now, const Address& to) {
   if (now < next_move) return false;
   site = to;
   next_move = now + kIdle;
+  return true;
+}
+
+// A player may have to ask again after a reload, but seldom.
+bool HlsSessions::Session::take_chunk(EventTime now, std::string_view by_folder, std::string_view chunk) {
+  const std::hash<std::string_view> hash;
+  const auto before = std::ranges::find(served, hash(chunk), [](const auto& each) { return each.first; });
+  if (before != served.end())
+    return before->second == hash(by_folder) || by_folder == folder() ||
+           tracking::take_handover(Instant{now.time_since_epoch()}, repeats);
+  if (served.size() == kChunksRemembered) served.erase(served.begin());
+  served.emplace_back(hash(chunk), hash(by_folder));
   return true;
 }
 
@@ -53,14 +67,16 @@ tl::expected<std::string, Flaw> HlsSessions::open(EventTime now, const ticket::T
   return session.folder();
 }
 
-tl::expected<ticket::Ticket, Flaw> HlsSessions::use(EventTime now, std::string_view folder, bool for_playlist,
-                                                    const Address& site) {
+tl::expected<ticket::Ticket, Flaw> HlsSessions::use(EventTime now, std::string_view folder,
+                                                    std::string_view file, const Address& site) {
   const auto seat = seats_.find(folder.substr(0, kSecretDigits));
   if (seat == seats_.end()) return tl::unexpected{Flaw::kMissing};
   Session& session = sessions_.at(seat->second);
   if (now >= session.ticket.expires) return tl::unexpected{Flaw::kExpired};
+  const bool for_playlist = file.ends_with(".m3u8");
   if (folder == session.folder() ? !session.follow(now, site) : for_playlist || site != session.site)
     return tl::unexpected{Flaw::kInUse};
+  if (!for_playlist && !session.take_chunk(now, folder, file)) return tl::unexpected{Flaw::kInUse};
   session.used = now;
   ticket::Ticket held = session.ticket;
   held.holder = tracking::holder_of(real_crypto(), held, session.opener);

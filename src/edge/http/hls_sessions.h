@@ -1,8 +1,10 @@
 #pragma once
 
 #include <map>
+#include <vector>
 
 #include "base/address.h"
+#include "base/token_bucket.h"
 #include "protocol/ticket/jwt.h"
 
 namespace mixcast {
@@ -11,7 +13,8 @@ namespace mixcast {
 // time under a secret folder.
 //
 // Some players show the ticket anew for each playlist, and look just like a second player at the same site.
-// So each showing gets a new folder, and only the newest has playlists. The earlier ones keep their chunks.
+// So each showing gets a new folder, and only the newest has playlists. The earlier ones keep the chunks that
+// no other folder has served: one player takes a chunk once, and two take it twice.
 class HlsSessions {
  public:
   // A player asks for the playlist at least once a chunk.
@@ -27,7 +30,7 @@ class HlsSessions {
                                                              const Address& site);
   // The session's ticket, always with a holder.
   [[nodiscard]] tl::expected<ticket::Ticket, ticket::Flaw> use(EventTime now, std::string_view folder,
-                                                               bool for_playlist, const Address& site);
+                                                               std::string_view file, const Address& site);
   // Its holder was refused, and must not keep the true one out.
   void give_up(const std::string& seat);
 
@@ -40,9 +43,13 @@ class HlsSessions {
     Address site;
     EventTime next_move;
     EventTime used;
+    std::vector<std::pair<std::size_t, std::size_t>>
+        served;  // Hashes of the last chunks, and of their folders.
+    TokenBucket repeats;
 
     [[nodiscard]] std::string folder() const;
     [[nodiscard]] bool follow(EventTime now, const Address& to);
+    [[nodiscard]] bool take_chunk(EventTime now, std::string_view by_folder, std::string_view chunk);
   };
 
   Seed seed_;

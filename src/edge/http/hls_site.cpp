@@ -54,7 +54,7 @@ http::Response HlsSite::route(Instant host_time, EventTime now, const http::Requ
   const std::size_t slash = path.find('/');
   if (slash == std::string_view::npos) return refusal(Flaw::kMissing);
   const auto ticket =
-      sessions_.use(now, path.substr(0, slash), path.ends_with(".m3u8"), site_of({request.from.ip}));
+      sessions_.use(now, path.substr(0, slash), path.substr(slash + 1), site_of({request.from.ip}));
   if (!ticket) return refusal(ticket.error());
   const Standing standing = holds_ ? holds_(*ticket, host_time + HlsSessions::kIdle) : Standing::kGranted;
   if (standing == Standing::kRefused) {

@@ -34,7 +34,7 @@ class SettingsFile {
   Values flag_digests_;
   Values changed_flags_;
   std::vector<std::string> revocation_lines_;
-  bool predates_revocations_ = false;
+  bool predates_revocations_ = true;
   bool is_stale_ = true;  // The file may differ from these members.
 };
 
