@@ -8,6 +8,6 @@
 
 **Fix.** A request waits until the trackers have granted the seat, which costs a new player up to a quarter of a second. A refused session does not hold its seat here. The longest idle session gives way.
 Giving the same holder the same folder was the first idea, but then any number of unaltered players behind one address could share a ticket. So a reload still gets a new folder, and the old ones keep only their chunks.
-That first fix had the same hole, as the retest showed: five players that each reloaded the ticket's URL got every chunk. An old folder now refuses a chunk that another folder has served, beyond five times and then once a minute.
+That first fix had the same hole, as the retest showed: five players that each reloaded the ticket's URL got every chunk. Limiting only the old folders still let three Chromium players through, since each fetches while its folder is the newest. So a chunk that another folder has served is rationed in all of them: enough for five fresh starts, and then one a minute.
 
 **Test.** `HlsTickets.*` and `HlsSessions.*`.

@@ -103,5 +103,17 @@ TEST(HlsSessions, PlayersAtOneSiteThatKeepShowingOneTicketGetOnePlayersChunks) {
   EXPECT_LE(served, 615);
 }
 
+TEST(HlsSessions, TwoPlayersThatFetchRightAfterEachShowingGetLittleMoreThanOne) {
+  HlsSessions sessions{{}};
+  int served = 0;
+  for (int turn = 0; turn < 1200; ++turn) {
+    const EventTime now{1h + turn * 500ms};
+    const std::string folder = sessions.open(now, {"ada", EventTime{2h}}, {}).value();
+    served += sessions.use(now, folder, fmt::format("{}.ts", turn / 2), {}).has_value();
+    ASSERT_GE(served, std::min(turn + 1, 60)) << "one player may start five times";
+  }
+  EXPECT_NEAR(served, 690, 5);
+}
+
 }  // namespace
 }  // namespace mixcast

@@ -2,7 +2,6 @@
 
 #include "base/crypto/hex.h"
 #include "edge/tracker/door.h"
-#include "edge/tracker/seat_registry.h"
 
 namespace mixcast {
 
@@ -10,6 +9,7 @@ using ticket::Flaw;
 
 constexpr std::size_t kSecretDigits = 24;
 constexpr std::size_t kChunksRemembered = 64;
+constexpr int kChunksOfAStart = 6;  // Three of video, and three of audio.
 
 std::string HlsSessions::Session::folder() const { return fmt::format("{}{:08x}", secret, showings); }
 
@@ -23,13 +23,15 @@ bool HlsSessions::Session::follow(EventTime now, const Address& to) {
   return true;
 }
 
-// A player may have to ask again after a reload, but seldom.
+// A player may start afresh, or retry across a reload, five times in a row and then once a minute.
 bool HlsSessions::Session::take_chunk(EventTime now, std::string_view by_folder, std::string_view chunk) {
   const std::hash<std::string_view> hash;
   const auto before = std::ranges::find(served, hash(chunk), [](const auto& each) { return each.first; });
-  if (before != served.end())
-    return before->second == hash(by_folder) || by_folder == folder() ||
-           tracking::take_handover(Instant{now.time_since_epoch()}, repeats);
+  if (before != served.end()) {
+    const double cost = by_folder == folder() ? 1.0 / kChunksOfAStart : 1;
+    return before->second == hash(by_folder) ||
+           repeats.take(Instant{now.time_since_epoch()}, cost, 1 / to_seconds(1min), 5min);
+  }
   if (served.size() == kChunksRemembered) served.erase(served.begin());
   served.emplace_back(hash(chunk), hash(by_folder));
   return true;
