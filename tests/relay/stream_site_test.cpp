@@ -223,6 +223,16 @@ TEST_F(HttpStream, ATicketHasOneStream) {
   EXPECT_TRUE(first->ended);
 }
 
+TEST_F(HttpStream, AStreamKeepsItsSeatWhenTheSecretsChange) {
+  const std::string ticket = require_tickets(1h);
+  const auto first = open(ticket, 1);
+  const auto secrets =
+      ticket::Secrets::of_event(real_crypto(), kKey, ticket::own_issuer(real_crypto(), kKey).channel, {1});
+  site_.set_event(EventState{.beacon = {{.tickets = secrets.public_keys()}}, .secrets = secrets});
+  EXPECT_THAT(open(ticket, 2)->response.body, HasSubstr("in use"));
+  EXPECT_FALSE(first->ended);
+}
+
 TEST_F(HttpStream, AViewerThatFindsItFullLeavesNoSeatBehind) {
   const std::string ticket = require_tickets(1h);
   site_.door().set_trackers({Address::loopback(1)});

@@ -2,6 +2,7 @@
 
 #include "edge/tracker/door.h"
 #include "edge/tracker/seat_registry.h"
+#include "tests/support/known_issue.h"
 
 namespace mixcast::tracking {
 namespace {
@@ -132,6 +133,17 @@ TEST_F(OneSeat, LetsItsHolderRewindAtSeveralServersBesideTheStream) {
   enter(1, true);
   run_for(5min);
   for (const Guest& guest : guests_) EXPECT_EQ(guest.served, &guest == &other ? 0min : 5min);
+}
+
+// They make the very claims of ServesAPageByTheMeshAndByHttpAfterItHasTriedSeveralEdges.
+TEST_F(OneSeat, ServesOnlyOneOfThoseWhoPoseAsOneHolderByTheMeshAndByHttp) {
+  for (const bool by_http : {false, true, false, true}) enter(1, by_http);
+  run_for(1min);
+  run_for(10min);
+  Duration served{};
+  for (const Guest& guest : guests_) served += guest.served;
+  EXPECT_LT(served, 26min);
+  known_issue([&] { EXPECT_LT(served, 13min); });
 }
 
 }  // namespace

@@ -84,6 +84,7 @@ class StreamSite {
   [[nodiscard]] tl::expected<stream::Rungs::Wish, http::Response> read_wish(
       const http::Request& request) const;
   [[nodiscard]] http::Response change_rung(Instant now, const http::Request& request);
+  void set_secrets(const ticket::Secrets& secrets);
   void assign_rungs(bool tell_all);
   void move(ClientId id, Client& client, Rung rung);
   [[nodiscard]] bool has_room_for(double kbps, bool confined = false) const;
@@ -129,6 +130,7 @@ class StreamSite {
   std::map<ClientId, Client> clients_;
   FairTable<ClientId> sites_{SIZE_MAX};
   std::map<std::uint64_t, ClientId> seats_;
+  ticket::PublicKeys keys_;  // Of the secrets that tag those seats.
   tracking::Door door_;
   FairRate ticket_checks_{5000, 100ms, 1000};  // They take a third of a core at most.
   FairRate backlogs_{1, 3s};  // In bytes. Otherwise a client that kept starting would draw many streams.
