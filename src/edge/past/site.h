@@ -34,11 +34,9 @@ class Site {
   [[nodiscard]] http::Response route(Instant now, EventTime wall_clock, const http::Request& request);
   [[nodiscard]] http::Response no_origin() const;
   [[nodiscard]] http::Response full(Instant now);
-  [[nodiscard]] http::Response serve(Instant now, std::string_view file, const Address& client,
-                                     bool only_whole = false);
   [[nodiscard]] http::Response serve_head(Instant now) const;
-  [[nodiscard]] http::Response serve_slice(Instant now, const SliceName& name, const Address& client,
-                                           bool only_whole);
+  [[nodiscard]] http::Response serve_slice(Instant now, const std::string& folder, const SliceName& name,
+                                           const Address& client);
 
   std::string root_;
   Access access_;
