@@ -174,6 +174,10 @@ function steer() {
   considerRewind();
   considerRest();
   if (!supply) return;
+  if (peer && supply.shunsMesh) {
+    peer.leave();
+    peer = meshStatus = null;
+  }
   if (!peer && canRun() && performance.now() - brokeAt > RETRY_MS && (screen.player.showing || supply.hasNoHeadStart) && !supply.needsDownlink) joinMesh();
   supply.wish = screen.player.wish;
   peer?.wishFor(supply.viewersWish);

@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 
 import { Supply } from "../../web/stream/supply.js";
-import { LadderEdge } from "./ladder_world.mjs";
+import { LadderEdge, versionOf } from "./ladder_world.mjs";
 import { clock, FRAME_MS, World } from "./stream_world.mjs";
 
 const story = (name, tell) => test(name, (context) => tell(new World(context)));
@@ -89,9 +89,71 @@ story("the viewer's files wait until the page has a buffer", async (world) => {
   assert.deepEqual([supply.needsDownlink, supply.isConfined], [false, false]);
 });
 
-story("a joiner whose downlink cannot carry its rung twice takes a lower one, and so does its viewer", async (world) => {
+story("a joiner begins in the lowest rung, and keeps to it with its viewer until the handover", async (world) => {
   const edge = (world.edges.a = Object.assign(new LadderEdge(world), { downlinkKbps: 600 }));
   world.supply = new Supply({ id: "00", channel: [], options: new URLSearchParams("edge=a") }, ["https://a"], () => {});
-  await world.run(4000);
-  assert.deepEqual([[...edge.streams].map(({ rung }) => rung), world.supply.viewersWish.maxHeight], [[2], 480]);
+  const rungs = () => [[...edge.streams].map(({ rung }) => rung), world.supply.viewersWish.maxHeight];
+  await world.run(1000);
+  world.viewer.step = () => (world.viewer.dispatchEvent(new Event("status")), (world.viewer.status = { state: "joining", connected: true, unheardMs: 0 }));
+  world.supply.follow(world.viewer);
+  assert.deepEqual(rungs(), [[3], 360]);
+  await world.run(12_000);
+  assert.deepEqual(rungs(), [[3], 360]);
 });
+
+story("a page that reaches no mesh climbs to the top rung on the stream", async (world) => {
+  const edge = (world.edges.a = new LadderEdge(world));
+  world.open("a", "edge=a");
+  await world.run(20_000);
+  assert.deepEqual([[...edge.streams].map(({ rung }) => rung), world.breaks], [[1], 0]);
+});
+
+story("a page whose downlink cannot carry the viewer beside the stream lets the viewer go, and tries again a minute later", async (world) => {
+  const edge = (world.edges.a = new LadderEdge(world));
+  world.open("a", "edge=a");
+  await world.run(1000);
+  edge.downlinkKbps = 45;
+  while (!world.supply.shunsMesh && world.now < world.openedAt + 8000) await world.run(100);
+  assert.ok(world.supply.shunsMesh && world.supply.needsDownlink);
+  edge.downlinkKbps = 1000;
+  await world.run(59_000);
+  assert.ok(world.supply.shunsMesh);
+  await world.run(2000);
+  assert.deepEqual([world.supply.needsDownlink, world.breaks], [false, 0]);
+  assert.ok(Math.max(...gapsIn(world.played)) < 300);
+});
+
+story("an edge fills a hole that the viewer is stuck at", async (world) => {
+  const status = {};
+  await joinMesh(world, status);
+  Object.assign(status, { isStuck: true, unheardMs: 0 });
+  world.viewer.playAt(null);
+  await world.run(5000);
+  assertSmooth(world);
+});
+
+story("a page that returns to the stream asks for no rung above its viewer's ceiling", async (world) => {
+  const edge = (world.edges.a = new LadderEdge(world));
+  const { step } = world.viewer;
+  world.open("a", "edge=a");
+  await world.run(1000);
+  world.viewer.media = (id) => Object.assign(versionOf(id, 1), { rung: 1 });
+  world.viewer.playAt(400);
+  await world.run(8000);
+  assert.equal(edge.streams.size, 0);
+  world.viewer.step = (now) => (step.call(world.viewer, now), (world.viewer.status.ceiling = 3));
+  world.viewer.playAt(null);
+  await world.run(1000);
+  assert.deepEqual([edge.requests.at(-1).max_height, edge.requests.at(-1).was], ["360", undefined]);
+});
+
+for (const cutMs of [22_000, 24_000, 26_000]) {
+  story(`a page with one edge does not back off in a cut of ${cutMs} ms`, async (world) => {
+    world.open("a", "edge=a");
+    await world.run(3000);
+    world.edges.a.state = "down";
+    await world.run(cutMs);
+    world.edges.a.state = "up";
+    await assertResumes(world);
+  });
+}

@@ -44,5 +44,68 @@ TEST(Pages, BeyondAnEdgesBandwidthAreRefusedWhileTheRestPlay) {
   EXPECT_EQ(mesh.figure("missed"), 0);
 }
 
+// The downlinks carry the stream 1.4 to 1.8 times.
+TEST(Pages, OnAModestLineKeepToOneSource) {
+  Mesh mesh({.viewers = 10,
+             .duration = 90s,
+             .toml = R"(
+      stream.keyframe_interval_s = 2
+      edges = {count = 2, upload_kbps_per_viewer = 20000}
+      audience.class = [{client = 'phone', nat = 'port_restricted', download_kbps = [3400, 4500], queue_ms = 1000}])",
+             .own_delays = true});
+
+  EXPECT_TRUE(mesh.kept_promises());
+}
+
+TEST(Pages, OnNarrowLinesStartInARungThatTheyCanCarryTwice) {
+  Mesh mesh({.viewers = 32,
+             .duration = 45s,
+             .toml = R"(
+      stream.keyframe_interval_s = 2
+      stream.rung = [{name = '720p', bitrate_kbps = 2500, height = 720}, {name = '480p', bitrate_kbps = 1200, height = 480},
+                     {name = '360p', bitrate_kbps = 600, height = 360}]
+      origin.min_upload_kbps = 100000
+      edges = {count = 3, upload_kbps_per_viewer = 20000}
+      audience.class = [{client = 'browser', nat = 'port_restricted', upload_kbps = [5000, 8000], download_kbps = [1200, 3000], queue_ms = 500}])",
+             .own_delays = true});
+
+  EXPECT_TRUE(mesh.kept_promises());
+  EXPECT_GT(mesh.figure("mean_kbps"), 900) << "They must still climb.";
+}
+
+TEST(Pages, DoNotBackOffInTheirOwnCut) {
+  Mesh mesh({.viewers = 24,
+             .duration = 76s,
+             .bitrate_kbps = 600,
+             .toml = R"(
+      stream.keyframe_interval_s = 2
+      edges = {count = 1, upload_kbps_per_viewer = 6000}
+      audience.class = [{client = 'browser', nat = 'port_restricted'}]
+      event = [{at_s = 12, over_s = 4, action = 'cut', share = 0.9, for_s = [22, 26]}])",
+             .own_delays = true});
+
+  EXPECT_TRUE(mesh.kept_promises());
+}
+
+TEST(Pages, KeepTheirPictureWhenOneOfTwoEdgesDiesInACrowd) {
+  Mesh mesh({.viewers = 80, .duration = 54s, .toml = R"(
+      stream.keyframe_interval_s = 2
+      stream.keyframe_weight = 18
+      stream.frame_spread = 0.8
+      stream.rung = [{name = '720p', bitrate_kbps = 2500, height = 720}, {name = '480p', bitrate_kbps = 1200, height = 480},
+                     {name = '360p', bitrate_kbps = 600, height = 360}]
+      origin.min_upload_kbps = 1000000
+      edges = {count = 2, upload_kbps_per_viewer = 1100}
+      audience.initial_share = 0.7
+      audience.class = [
+        {name = 'cable', share = 0.4, client = 'browser', upload_kbps = [5000, 21000], queue_ms = 400, nat = 'port_restricted'},
+        {name = 'wifi', share = 0.2, client = 'phone', nat = 'port_restricted'},
+        {name = 'cell', share = 0.4, client = 'phone', download_kbps = [6000, 30000], queue_ms = 1000, nat = 'symmetric'}]
+      event = [{at_s = 31, over_s = 8, action = 'join', share = 0.4}, {at_s = 33, action = 'edge_crash', for_s = [30, 40]}])",
+             .own_delays = true});
+
+  EXPECT_TRUE(mesh.kept_promises());
+}
+
 }  // namespace
 }  // namespace mixcast::lab

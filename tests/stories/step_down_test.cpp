@@ -55,9 +55,9 @@ TEST(StepDown, SkipsNothingAtTheDefaultDelay) {
 }
 
 // The line's buffer then holds seconds of the old rung, and the switch point behind them grows old.
-// At 15 s the viewer is probing 1080p. A fall at 30 s still fails: scenarios/hard/open/long-queue.toml.
+// At 15 s the viewer is climbing.
 TEST(StepDown, BehindALongQueueItRejoinsAtAFreshSwitchPoint) {
-  for (const double at_s : {15.0, 15.25, 30.5, 31.0, 31.75}) {
+  for (const double at_s : {15.0, 15.25, 30.0, 30.5, 30.75, 31.0, 31.75}) {
     const std::string toml = fmt::format(R"(
         stream.keyframe_interval_s = 2
         stream.keyframe_weight = 18
@@ -71,6 +71,37 @@ TEST(StepDown, BehindALongQueueItRejoinsAtAFreshSwitchPoint) {
     EXPECT_TRUE(Mesh({.viewers = 1, .duration = 48s, .toml = toml, .own_delays = true}).kept_promises())
         << at_s;
   }
+}
+
+// Each downlink falls to 1.12 times the upper rung.
+TEST(StepDown, WaitsForWhatCanStillBePlayed) {
+  for (std::uint64_t seed = 1; seed <= 2; ++seed) {
+    Mesh mesh({.viewers = 40,
+               .seed = seed,
+               .duration = 44s,
+               .toml = R"(
+        stream.keyframe_interval_s = 2
+        stream.keyframe_weight = 3
+        stream.rung = [{name = "480p", bitrate_kbps = 1000, height = 480}, {name = "360p", bitrate_kbps = 500, height = 360}]
+        origin.min_upload_kbps = 20000
+        edges = {count = 1, upload_kbps_per_viewer = 6000}
+        audience.class = [{upload_kbps = [3000, 5000], download_kbps = [10000, 20000]}]
+        event = [{at_s = 18, over_s = 10, action = "narrow", share = 1, to_kbps = 1120, for_s = [40, 40]}])",
+               .own_delays = true});
+    EXPECT_TRUE(mesh.kept_promises());
+  }
+}
+
+// Some are about to climb at the keyframe before their pause.
+TEST(Climb, APauseAtItsSwitchPointCostsNoKeyframeInterval) {
+  Mesh mesh({.duration = 54s,
+             .toml = R"(
+      stream.keyframe_interval_s = 4
+      stream.rung = [{name = "480p", bitrate_kbps = 2500, height = 480}, {name = "360p", bitrate_kbps = 500, height = 360}]
+      audience.class = [{upload_kbps = [1000, 4000]}]
+      event = [{at_s = 16.5, action = "pause", share = 0.6, for_s = [4.5, 5]}])",
+             .own_delays = true});
+  EXPECT_TRUE(mesh.kept_promises());
 }
 
 }  // namespace

@@ -21,8 +21,10 @@ const NEXT_EDGE_MS = 300; // A new TLS connection answers in three round trips.
 // For a page that has lost its line. TCP would try again after 3 s, but the answer to so old a request leaves the age of its video in doubt.
 const UNANSWERED_MS = 2800;
 const SUSPECT_MS = 600; // An edge sends its clock every 250 ms.
+const DRAINING_MS = 1500; // After the downlink was last seen full, silence is its own. A second stream would only fill it further.
 const NO_VIDEO_MS = { least: 4000, most: 64_000 }; // An edge may be cut off. It doubles, since the event may only have paused.
 const RETRY_MS = { least: 250, most: 8000, useless: 60_000 };
+const MOST_SILENT_FAILURES = 2; // That count for the backoff. No answer may mean that the page's own line is down.
 const MOST_EDGES = 64;
 
 /** @type {(list: unknown, pattern: RegExp) => string[]} */
@@ -41,6 +43,7 @@ export class EdgeStream {
   #timer;
   #noVideoMs = NO_VIDEO_MS.least;
   #wasServed = false;
+  #lineFullAt = -Infinity;
 
   /**
    * @param {{id: string, channel: number[]}} channel Its id, in hex and in bytes.
@@ -87,6 +90,21 @@ export class EdgeStream {
     }
   }
 
+  /** Some host is heard again, after none was. What went unanswered meanwhile says nothing about the edges. */
+  noteLineBack() {
+    const now = uptime();
+    if (!this.#timer || now - (this.connection?.heardAt ?? -Infinity) < SUSPECT_MS) return;
+    for (const edge of this.#edges.values()) {
+      if (edge.connection?.heardAt === -Infinity && now - edge.connection.openedAt > NEXT_EDGE_MS) {
+        edge.connection.close();
+        edge.connection = undefined;
+      }
+      if (edge.reason === "lost") Object.assign(edge, { failures: 0, retryAt: -Infinity });
+    }
+    const [next] = this.#askable;
+    if (next) this.#connect(...next);
+  }
+
   close() {
     clearInterval(this.#timer);
     this.#timer = undefined;
@@ -111,7 +129,7 @@ export class EdgeStream {
     for (const each of this.#connections) if (now - Math.max(each.openedAt, each.heardAt) > (each.heardAt > -Infinity || !this.#wasServed ? DEAD_MS : UNANSWERED_MS)) each.close();
     // With few edges the tries spread out, so that one comes soon after the line is back.
     const turnMs = Math.min(this.refusals ? Infinity : NEXT_EDGE_MS * this.#connections.length, Math.max(UNANSWERED_MS / this.#edges.size, NEXT_EDGE_MS));
-    const hasHope = this.#connections.some((each) => this.#isUseful(each) && (now - each.heardAt < SUSPECT_MS || now - each.openedAt < turnMs));
+    const hasHope = this.#connections.some((each) => this.#isUseful(each) && (now - each.heardAt < SUSPECT_MS || now - each.openedAt < turnMs || now - this.#lineFullAt < DRAINING_MS));
     const [next] = this.#askable;
     if (this.#timer && !hasHope && next) this.#connect(...next);
   }
@@ -122,6 +140,7 @@ export class EdgeStream {
     const connection = (edge.connection = new Connection(url, this.#owner.query(), verifierFor(Uint8Array.from(this.#channel.channel)), this.#listenerFor(edge)));
     const { reason = "lost", retry_ms, edges } = await connection.ended;
     if (edge.connection !== connection) return;
+    if (this.#wasServed && reason === "lost" && connection.heardAt === -Infinity) edge.failures = Math.min(edge.failures, MOST_SILENT_FAILURES);
     const backoffMs = Math.min(Math.max(RETRY_MS.least * 2 ** edge.failures++, Number(retry_ms) || 0), RETRY_MS.most);
     // Two pages with one ticket would take the stream from each other in turn.
     const waitMs = reason === "absent" || connection.leaving?.reason === "ticket" ? RETRY_MS.useless : reason === "forged" ? RETRY_MS.most : backoffMs;
@@ -138,7 +157,8 @@ export class EdgeStream {
   #listenerFor(edge) {
     return {
       onHeard: (connection) => {
-        edge.reason = undefined;
+        [edge.reason, this.#wasServed] = [undefined, true];
+        if (connection.downlink.kbps(uptime()) !== null) this.#lineFullAt = uptime();
         if (this.#isUseful(connection)) this.#keepOnly(connection);
       },
       onRoute: ({ trackers, edges, delay_ms }) => {

@@ -28,6 +28,17 @@ export class RungChoice {
   #climbedAt = -Infinity;
   #failed = { rung: 0, restMs: REST_MS.least };
 
+  /** @param {boolean} startsLow Whether it begins in the lowest rung, and climbs from there. */
+  constructor(startsLow = false) {
+    if (startsLow) this.#cap = Infinity;
+  }
+
+  /** @param {{rungs: Rung[], base: number}} ladder */
+  setLadder({ rungs, base }) {
+    [this.rungs, this.base] = [rungs, base];
+    this.#cap = Math.min(this.#cap, rungs.filter(({ name }) => name !== AUDIO_RUNG).length || Infinity);
+  }
+
   /** 0 without a ladder. */
   get wanted() {
     const { maxHeight } = this.wish;
@@ -38,6 +49,7 @@ export class RungChoice {
   get options() {
     const { wanted, wish } = this;
     const [above, rung] = [this.rungs[wanted - 2], this.rungs[wanted - 1]];
+    if (this.#cap === Infinity) return { rung: "auto", max_height: "1" };
     if (this.#named || (above && above.height <= rung.height)) return { rung: rung.name };
     return { rung: "auto", max_height: String(wanted > 1 && wanted === this.#cap ? rung.height : (wish.maxHeight ?? 0)) };
   }
@@ -57,6 +69,11 @@ export class RungChoice {
   /** @type {(now: number, rung: number) => void} */
   capAt(now, rung) {
     if (this.rungs[rung - 1]?.name !== AUDIO_RUNG) [this.#cap, this.#cappedAt] = [rung, now];
+  }
+
+  /** @param {number} now The rest before a climb begins anew. */
+  hold(now) {
+    this.#cappedAt = now;
   }
 
   /** @type {(now: number, rung: number) => void} Call several times a second, with the rung that arrives. */

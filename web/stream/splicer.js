@@ -38,7 +38,7 @@ const RESUMING_DELAY_MS = 2000; // After a break the mesh's keyframe waits until
 // A better estimate of an edge's clock must not make the picture jump, so pacing follows it at this rate.
 const CLOCK = { slew: 0.01, smallStepMs: 1000 };
 const HARMLESS_DOUBT_MS = 500; // The most delay and the oldest age leave room for so much.
-const GAP_WAIT_MS = 1000; // For an edge to bring what lies before the mesh's first segment.
+const GAP_WAIT_MS = 1000; // For an edge to bring what lies before the mesh's first segment. While it flows, it has for as long as that can be played.
 const SAME_MOMENT_MS = 15;
 const LONGEST_SILENCE_MS = 1100; // A segment holds at most 1 s.
 const MOST_QUEUED = 4096;
@@ -113,7 +113,7 @@ export class Splicer {
   /** For how long it can play on. */
   get bufferMs() {
     const newest = this.#lastInRow;
-    return newest ? newest.pacedFrom + this.delayMs - uptime() : 0;
+    return newest && this.#last ? newest.pacedFrom + this.delayMs - uptime() : 0;
   }
 
   /** Whether the page has been frozen, and has played nothing since. */
@@ -181,7 +181,7 @@ export class Splicer {
   get #lastInRow() {
     /** @type {(before: Queued, next: Queued) => boolean} */
     const continues = (before, next) => (next.id === before.id + 1 || next.mesh?.follows === before.id) && (next.keyframe || next.rung === before.rung);
-    return this.#queue.reduce((before, next) => (before && continues(before, next) ? next : before), this.#last);
+    return this.#queue.reduce((before, next) => (before && continues(before, next) ? next : before), this.#last ?? (this.#queue[0]?.keyframe ? this.#queue[0] : undefined));
   }
 
   get #leastMs() {
@@ -240,7 +240,7 @@ export class Splicer {
   /** @type {(now: number, next: Queued) => number} */
   #dueAt(now, next) {
     if (next.mesh && !this.#goesOn(next)) {
-      const filledAt = this.#last && this.#edge.id < next.id ? Math.min(next.cameAt, this.#edge.cameAt) + GAP_WAIT_MS : now;
+      const filledAt = this.#last && this.#edge.id < next.id ? Math.min(Math.max(next.cameAt + GAP_WAIT_MS, this.#last.pacedFrom + MOST_DELAY_MS), this.#edge.cameAt + 2 * GAP_WAIT_MS) : now;
       return this.#leastMs && this.#playedAt > -Infinity ? Math.max(filledAt, next.pacedFrom + RESUMING_DELAY_MS) : filledAt;
     }
     if (next.mesh && this.following) return now;

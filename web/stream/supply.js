@@ -7,7 +7,7 @@ import { AUDIO_RUNG, RungChoice } from "./rung_choice.js";
 import { Splicer } from "./splicer.js";
 
 /**
- * @typedef {{state: string, connected?: boolean, playsStreamed?: boolean, edgeIsLost?: boolean, max_upload_kbps?: number | null, unheardMs?: number, neighbors?: number, rungs?: {name: string, height: number}[]}} Status A viewer's, as peer.js has it.
+ * @typedef {{state: string, connected?: boolean, playsStreamed?: boolean, edgeIsLost?: boolean, isStuck?: boolean, lineIsFull?: boolean, ceiling?: number, max_upload_kbps?: number | null, unheardMs?: number, neighbors?: number, rungs?: {name: string, height: number}[]}} Status A viewer's, as peer.js has it.
  * @typedef {Uint8Array & {id: bigint, keyframe: boolean, rung?: number, audioOnly?: boolean, ageMs: number, sentMs: number}} Labeled
  * @typedef {EventTarget & {openVideo(): ReadableStream<Labeled>, takeWhole(rung: number, whole: Uint8Array): void, setDelay(leastMs: number, mostMs: number): void, status: Status}} Peer
  */
@@ -21,8 +21,10 @@ const NO_MESH_MS = 4000; // After which a mesh that has reached nobody is taken 
 // The viewer's two files share the downlink with the stream, which spoils its measurement until a while after them.
 const LOADING = { afterMs: 500, mostMs: 8000 };
 // The rest is for events with edges, and journal/page-buffer.md has its reasons. Those files wait until the page has this buffer.
-const HEAD_START = { bufferMs: 900, narrowBufferMs: 2000, mostMs: 8000 };
-const SLOW_START_MS = 400; // Until so long after the first picture, TCP may not have filled the downlink.
+const HEAD_START = { bufferMs: 900, mostMs: 8000 };
+// A downlink that both sources have filled for so long, down to this buffer, keeps to the stream. Each rest from the mesh is twice the last.
+const OVERLOAD = { mostMs: 1000, bufferMs: 700, restMs: 60_000 };
+const LINE_DOWN_MS = 1000; // A longer silence of all hosts is the page's own outage.
 // Most pages that share nothing are on phones, whose radio stops for a second now and then. A viewer that joins plays soon, so that the stream can end.
 const DELAY_MS = { sharing: 1450, notSharing: 2000, most: 2700, joiningViewer: 700 };
 // An older first keyframe gives a buffer at once. After a fault it must be from before the fault's end, which the page learns of late.
@@ -34,7 +36,7 @@ const BAD_TICKET = "the ticket is not valid, has expired, or is in use by anothe
 export class Supply {
   #stream;
   #splicer;
-  #choice = new RungChoice();
+  #choice;
   #overfills = false; // The rung that comes is too much for the downlink.
   /** @type {number | undefined} The switch point at which it last broke a stream off. */
   #cutAt;
@@ -52,7 +54,11 @@ export class Supply {
   #eventHasEdges;
   #hasHandedOver = false;
   #firstPictureAt = Infinity;
-  #narrowHeight = 0; // Of the rung that the downlink carries twice, as it must until the handover. 0: no limit is known.
+  #entryHeight = 0; // The stream's, when the viewer began. It keeps to that until the handover, since the downlink carries both.
+  #ceiling = 0; // The highest rung that the viewer has found the downlink to carry.
+  #meshHeardAt = Infinity;
+  #lineSufficedAt = uptime();
+  #meshRest = { until: -Infinity, nextMs: OVERLOAD.restMs };
 
   /**
    * @param {{id: string, channel: number[], options: URLSearchParams}} link
@@ -61,10 +67,11 @@ export class Supply {
    * @param {import("./rung_choice.js").Wish} wish
    */
   constructor(link, edges, onChange, wish = {}) {
+    this.#eventHasEdges = link.options.has("edge");
+    this.#choice = new RungChoice(this.#eventHasEdges);
     this.#choice.wish = wish;
     const ticket = link.options.get("ticket");
     this.#hasTicket = Boolean(ticket);
-    this.#eventHasEdges = link.options.has("edge");
     this.#splicer = new Splicer(onChange);
     this.#stream = new EdgeStream(link, {
       query: () => ({
@@ -79,7 +86,7 @@ export class Supply {
         this.#splicer.fromEdge({ ...segment, audioOnly: this.#nameOf(segment.rung) === AUDIO_RUNG });
       },
       onSigned: (rung, whole) => this.#peer?.takeWhole(rung, whole),
-      onLadder: ({ rungs, base }) => Object.assign(this.#choice, { rungs, base }),
+      onLadder: (ladder) => this.#choice.setLadder(ladder),
       onChange,
     });
     this.#stream.add(edges);
@@ -93,12 +100,17 @@ export class Supply {
 
   /** Whether the viewer's files would stop the picture if they were fetched now. */
   get needsDownlink() {
-    const isEarly = !this.#peer && this.#eventHasEdges && this.isServed && uptime() - this.#beganAt < HEAD_START.mostMs;
-    return isEarly && this.#splicer.bufferMs < (this.#narrowHeight ? HEAD_START.narrowBufferMs : HEAD_START.bufferMs);
+    const isEarly = !this.#peer && this.#eventHasEdges && this.isServed && uptime() - Math.max(this.#beganAt, this.#meshRest.until) < HEAD_START.mostMs;
+    return this.shunsMesh || (isEarly && this.#splicer.bufferMs < HEAD_START.bufferMs);
+  }
+
+  /** Whether the page is to have no viewer for now, since its downlink cannot carry one beside the stream. */
+  get shunsMesh() {
+    return !this.#peer && uptime() < this.#meshRest.until && !this.isRefused;
   }
 
   get viewersWish() {
-    return this.#narrowHeight && !this.#hasHandedOver ? { ...this.#choice.wish, maxHeight: this.#narrowHeight } : this.#choice.wish;
+    return this.#entryHeight && !this.#hasHandedOver ? { ...this.#choice.wish, maxHeight: this.#entryHeight } : this.#choice.wish;
   }
 
   /** Whether every edge has refused or failed. */
@@ -146,6 +158,7 @@ export class Supply {
   async follow(peer) {
     this.#peer = peer;
     const turn = ++this.#turn;
+    if (this.#eventHasEdges) this.#entryHeight = this.#choice.rungs[this.#choice.wanted - 1]?.height ?? 0;
     this.#sharesLineUntil = uptime() + LOADING.mostMs;
     await new Promise((resolve) => peer.addEventListener("status", resolve, { once: true })); // Its worker has started.
     this.#sharesLineUntil = uptime() + LOADING.afterMs;
@@ -156,7 +169,9 @@ export class Supply {
   steer(mesh) {
     const now = uptime();
     this.#splicer.tick();
-    const fails = this.#isCutOff(mesh) || this.#splicer.wasFrozen;
+    if (this.#eventHasEdges) this.#reviewLine(now, mesh);
+    this.#noteHeard(now - (mesh.unheardMs ?? Infinity));
+    const fails = this.#isCutOff(mesh) || this.#splicer.wasFrozen || mesh.isStuck;
     if (this.#splicer.playing) this.#firstPictureAt = Math.min(this.#firstPictureAt, now);
     if (mesh.state === "live") this.#meshLiveAt = now;
     if (mesh.state !== "live" || mesh.playsStreamed || fails) this.#meshDownAt = now;
@@ -165,6 +180,8 @@ export class Supply {
     this.#meshCarries ||= now - this.#meshDownAt > (this.isServed ? PROVEN_MS : 0) && this.#splicer.meshSuffices;
     if (this.#meshCarries) this.#prepareReturn(now);
     if (fails || now - this.#meshLiveAt > this.#patienceMs) this.#meshCarries = false;
+    this.#ceiling = this.#hasHandedOver ? (mesh.ceiling ?? 0) : 0;
+    if (this.#ceiling > this.#choice.wanted) this.#choice.capAt(now, this.#ceiling);
     this.#steerDelay(mesh);
     if (this.#meshCarries || mesh.state === "refused") this.#stream.close();
     else this.#stream.open(2); // The first edge's death may be what has cut the mesh off.
@@ -176,6 +193,27 @@ export class Supply {
     ++this.#turn;
     this.#stream.close();
     this.#splicer.close();
+  }
+
+  /** @type {(now: number, mesh: Status) => void} A downlink has one budget: two sources never climb, and one goes if they overfill it. */
+  #reviewLine(now, mesh) {
+    const hasPlayed = this.#firstPictureAt < Infinity;
+    if (!hasPlayed || now < this.#sharesLineUntil || !this.#isCutOff(mesh)) this.#choice.hold(now);
+    // After the handover, the viewer can tell its own full line from an edge's.
+    const isShared = this.#peer && (!this.#hasHandedOver || mesh.lineIsFull);
+    if (!isShared || (this.#stream.connection?.downlink.kbps(now) ?? null) === null) this.#lineSufficedAt = now;
+    if (now - this.#lineSufficedAt <= OVERLOAD.mostMs || !hasPlayed || this.#splicer.bufferMs >= OVERLOAD.bufferMs) return;
+    this.#meshRest = { until: now + this.#meshRest.nextMs, nextMs: 2 * this.#meshRest.nextMs };
+    [this.#peer, this.#hasHandedOver, this.#sharesLineUntil] = [null, false, now + OVERLOAD.mostMs];
+    ++this.#turn;
+    this.#splicer.noteMeshBreak();
+  }
+
+  /** @param {number} heardAt When the viewer last heard any host. */
+  #noteHeard(heardAt) {
+    if (heardAt === -Infinity) return;
+    if (heardAt - this.#meshHeardAt > LINE_DOWN_MS) this.#stream.noteLineBack();
+    this.#meshHeardAt = heardAt;
   }
 
   /** @param {number} now */
@@ -202,16 +240,8 @@ export class Supply {
   #position() {
     const [next, { options }] = [this.#splicer.wanted, this.#choice];
     if (!next) return options;
-    const was = next.id !== this.#cutAt && this.#nameOf(next.rung);
+    const was = next.id !== this.#cutAt && next.rung >= this.#ceiling && this.#nameOf(next.rung);
     return was ? { from: String(next.id), was, ...options } : { [next.rung ? "switch" : "from"]: String(next.id), ...options };
-  }
-
-  /** @type {(now: number, rung: number, kbps: number) => void} */
-  #noteBandwidth(now, rung, kbps) {
-    const choice = this.#choice;
-    if (choice.noteBandwidth(now, rung, kbps, this.#splicer.msUntilCut)) this.#overfills = true;
-    const isEarly = !this.#peer && this.#eventHasEdges && now - this.#beganAt < HEAD_START.mostMs && now - this.#firstPictureAt > SLOW_START_MS;
-    if (isEarly && choice.noteBandwidth(now, rung, kbps / 2, Infinity)) this.#narrowHeight = choice.rungs[choice.wanted - 1]?.height ?? 0;
   }
 
   #steerRung() {
@@ -219,10 +249,10 @@ export class Supply {
     if (!connection?.rung) return;
     const now = uptime();
     const kbps = connection.downlink.kbps(now);
-    if (kbps !== null && now >= this.#sharesLineUntil) this.#noteBandwidth(now, connection.rung, kbps);
+    if (kbps !== null && now >= this.#sharesLineUntil && this.#choice.noteBandwidth(now, connection.rung, kbps, this.#splicer.msUntilCut)) this.#overfills = true;
     this.#choice.advance(now, connection.rung);
     const { wanted, options } = this.#choice;
-    this.#overfills &&= wanted > connection.rung;
+    this.#overfills = (this.#overfills || this.#ceiling > connection.rung) && wanted > connection.rung;
     if (!wanted || wanted === connection.rung) return;
     // What is on its way is of no use then, so the page does not wait for the edge's next switch point.
     const hurries = this.#overfills || this.#nameOf(connection.rung) === AUDIO_RUNG;

@@ -63,6 +63,8 @@ Rung RungChoice::highest(const auto& fits) const {
 void RungChoice::set_ladder(std::vector<Offer> rungs, Rung base) {
   rungs_ = std::move(rungs);
   base_ = base;
+  cap_ = std::min<Rung>(
+      cap_, std::ranges::count_if(rungs_, [](const Offer& each) { return each.name != "audio"; }));
 }
 
 bool RungChoice::note_bandwidth(Instant now, Rung rung, Rate bandwidth, Duration left) {
@@ -95,6 +97,7 @@ Rung RungChoice::wanted() const {
 }
 
 std::string RungChoice::options() const {
+  if (rungs_.empty()) return "rung=auto&max_height=1";
   const Rung rung = wanted();
   if (rung > kTopRung && find(rung - 1)->height <= find(rung)->height) return "rung=" + find(rung)->name;
   return "rung=auto&max_height=" +

@@ -42,6 +42,8 @@ class RungChoice {
   // Whether `rung` is too much for the downlink. Another rung would have `left` to come.
   bool note_bandwidth(Instant now, Rung rung, Rate bandwidth, Duration left);
   void cap_at(Instant now, Rung rung);
+  // The rest before a climb begins anew.
+  void hold(Instant now) { capped_ = now; }
   // With the rung that arrives.
   void advance(Instant now, Rung rung);
 
@@ -57,7 +59,7 @@ class RungChoice {
   int max_height_;
   std::vector<Offer> rungs_;
   Rung base_ = kTopRung;
-  Rung cap_ = kTopRung;
+  Rung cap_ = kMaxRungs;
   Instant capped_ = kLongAgo;
   Instant climbed_ = kLongAgo;
   Rung failed_ = kWholeStream;

@@ -55,7 +55,7 @@ class Splicer {
 
   void add(Instant now, Queued segment);
   [[nodiscard]] const Queued* cut_point() const;
-  // Only once something has been played.
+  // Only if something has been played, or is queued.
   [[nodiscard]] const Queued& last_in_row() const;
   void hurry(Instant now);
   [[nodiscard]] Duration least() const { return fixed_delay_ > 0ms ? 0ms : least_delay_; }

@@ -52,6 +52,8 @@ class Viewer final : public Node, private Swarm::Player {
   [[nodiscard]] std::optional<ViewerEvent> poll_event();
   [[nodiscard]] ViewerStats take_stats();
   [[nodiscard]] const Swarm& swarm() const { return swarms_.watched(); }
+  // The highest rung that its downlink and its screen allow.
+  [[nodiscard]] Rung ceiling() const { return swarms_.presence().ceiling; }
   [[nodiscard]] const Neighborhood& neighbors() const { return swarms_.watched().neighbors(); }
   [[nodiscard]] const Store& store() const { return swarms_.watched().store(); }
   [[nodiscard]] const Exchange& exchange() const { return swarms_.watched().exchange(); }

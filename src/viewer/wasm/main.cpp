@@ -22,7 +22,8 @@ FROM_WORKER(fetch) void worker_fetch(int request, const char* path, std::size_t 
 FROM_WORKER(video) void worker_video(int stream, const std::uint8_t* media, std::size_t size);
 FROM_WORKER(videoEnd) void worker_video_end(int stream);
 FROM_WORKER(status)
-void worker_status(const char* json, std::size_t size, bool plays_streamed, bool edge_is_lost);
+void worker_status(const char* json, std::size_t size, bool plays_streamed, bool edge_is_lost, bool is_stuck,
+                   bool line_is_full, int ceiling);
 FROM_WORKER(event) void worker_event(const char* json, std::size_t size);
 
 // There is one thread, and it never exits.
@@ -185,7 +186,8 @@ class Peer {
   void tell_status(Instant now) {
     next_status_ = now + kStatusInterval;
     const std::string status = showing_.status_json(now);
-    worker_status(status.data(), status.size(), stream_.is_played(now), edge_.is_lost(now));
+    worker_status(status.data(), status.size(), stream_.is_played(now), edge_.is_lost(now),
+                  stream_.is_stuck(now), stream_.line_is_full(), viewer_.ceiling());
   }
 
   Viewer viewer_;

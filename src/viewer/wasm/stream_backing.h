@@ -40,7 +40,28 @@ class StreamBacking {
            (last == nullptr || last->body()->born() <= taken_born_);
   }
 
+  [[nodiscard]] bool line_is_full() const { return viewer_.neighbors().full(); }
+
+  // Whether a lower rung is about to relieve a full downlink. A stream would only delay that.
+  [[nodiscard]] bool steps_down(Instant now) const {
+    const Rung rung = viewer_.channel().rung;
+    return line_is_full() && rung != kWholeStream && now - viewer_.playback().played_at() < kLongestHole &&
+           (viewer_.trackers().level().below(rung) || &viewer_.playback().store() != &viewer_.store());
+  }
+
+  // Whether video comes, but behind a hole that the mesh may not fill in time.
+  [[nodiscard]] bool is_stuck(Instant now) const {
+    const Playback& playback = viewer_.playback();
+    if (!playback.playing() || steps_down(now)) return false;
+    const HeldSegment* last = last_in_row();
+    const HeldSegment* newest = viewer_.store().find(viewer_.store().holdings().newest);
+    const Instant hole = last != nullptr ? last->born() : playback.played_at() - playback.delay();
+    return newest != nullptr && newest->born() - hole > kLongestHole && now - newest->born() < kLongestHole;
+  }
+
  private:
+  // The stream then still has time to bring what is missing.
+  static constexpr Duration kLongestHole = 2200ms;
   // Repairs bring the other two.
   static constexpr int kEnoughLanes = wire::kLanes - 2;
   static constexpr Duration kLongestSilence = 1100ms;

@@ -4,6 +4,9 @@
 
 namespace mixcast {
 
+// A picture stands still for this long rather than skip the rest of a rung.
+inline constexpr Duration kLongestStall = 2800ms;
+
 // Time to fetch a past switch point in a new rung, through an empty downlink.
 inline constexpr Duration kRungFetch = 700ms;
 
