@@ -6,7 +6,7 @@
 
 **Cause.** Loans could fill 72% of the uplink, and HTTP streams got 35% beside them. Each keyframe then queued for over a second, and the edge dropped what had waited 900 ms.
 
-**Fix.** Lasting use may take 48% instead of 60%, and loans stop at 58%, so that loans and streams together stay under the line. Joiners also begin in the lowest rung.
+**Fix.** Lasting use may take 48% instead of 60%, and loans stop at 58%, so that loans and streams together stay under the line. With one quality they still stop at 72%, since nobody can step down there. Joiners also begin in the lowest rung.
 
 | Eight simulated seeds | Violations | Mean kbit/s |
 | --- | --- | --- |
