@@ -88,7 +88,9 @@ TEST(Pages, DoNotBackOffInTheirOwnCut) {
 }
 
 TEST(Pages, KeepTheirPictureWhenOneOfTwoEdgesDiesInACrowd) {
-  Mesh mesh({.viewers = 80, .duration = 54s, .toml = R"(
+  Mesh mesh({.viewers = 80,
+             .duration = 54s,
+             .toml = R"(
       stream.keyframe_interval_s = 2
       stream.keyframe_weight = 18
       stream.frame_spread = 0.8
