@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { test } from "node:test";
 
+import { Captions } from "../../web/player/captions.js";
 import { Demuxer } from "../../web/player/demuxer.js";
 import { FrameReader } from "../../web/player/frame_reader.js";
 import { Remuxer } from "../../web/player/remuxer.js";
@@ -103,6 +104,39 @@ test("audio that drifts away, or has a clock of its own, is played and never tak
 test("audio that stops is noticed, and audio in batches is not taken for that", () => {
   assert.equal(play({ soundAt: (ms) => (ms < 68_000 ? ms : null) }).reader.silent, true);
   assert.equal(play({ soundAt: (ms) => (ms % 1000 ? null : ms) }).reader.silent, false);
+});
+
+test("timestamps that begin afresh in a rung without video end the stream too", () => {
+  const { program, sounds } = demux(CLIP);
+  for (const next of [1000, 60_040, 90_000]) {
+    const [remuxer, reader] = [new Remuxer(), new FrameReader(() => true)];
+    for (const pts of [59_960, 60_000, next, next + 40]) {
+      const parts = [remuxer.tables(program.video, program.audio), remuxer.frame({ ...sounds[0], pts })];
+      reader.read(Object.assign(Buffer.concat(parts), { bornAt: uptime(), audioOnly: true }));
+    }
+    assert.equal(reader.broken, next !== 60_040);
+  }
+});
+
+test("a caption's letters count once after a resume, and go with a seek", async (context) => {
+  globalThis.document = { createElement: () => ({}) };
+  context.after(() => delete globalThis.document);
+  let text = "";
+  class CaptionDecoder {
+    push = ([unit]) => (text += unit.subarray(4));
+    clear = () => (text = "");
+    show() {}
+  }
+  const captions = new Captions(async () => ({ CaptionDecoder }));
+  const read = (letters, from) => [...letters].forEach((letter, i) => captions.add({ pts: from + 40 * i, sei: [Buffer.from(`GA94${letter}`)] }));
+  const shownAt = (pts) => (captions.advance(pts, "CC1"), text);
+  read("HELLO", 25_000);
+  await null;
+  assert.equal(shownAt(25_040), "HE");
+  read("ELLO", 25_040);
+  assert.deepEqual([shownAt(NaN), shownAt(25_200)], ["HE", "HELLO"]);
+  read("HI", 2040);
+  assert.deepEqual([shownAt(2000), shownAt(2100), shownAt(12_000)], ["", "HI", ""]);
 });
 
 test("a timestamp that steps back a little costs no picture, and one that begins afresh ends the stream", () => {

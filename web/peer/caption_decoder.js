@@ -30,8 +30,13 @@ export class CaptionDecoder {
   channels = [];
   /** @type {Map<string, CaptionScreen>} Of the channels that show something. */
   #screens = new Map();
-  #parsers = /** @type {const} */ ([1, 3]).map((first) => new Cta608Parser(first, this.#handlerFor(CHANNELS[first - 1]), this.#handlerFor(CHANNELS[first])));
+  #parsers = this.#newParsers();
   #drawn = "";
+
+  /** Forgets all text, but not which channels there are. */
+  clear() {
+    this.#parsers = this.#newParsers();
+  }
 
   /** @param {Uint8Array[]} units One picture's SEI NAL units. */
   push(units) {
@@ -62,6 +67,10 @@ export class CaptionDecoder {
       line.style.cssText = `${ROW}; bottom: calc(10% + ${14 - number} * 1.19em)`;
       for (const { text, style } of cells) Object.assign(line.appendChild(Object.assign(document.createElement("span"), { textContent: text })).style, style);
     }
+  }
+
+  #newParsers() {
+    return /** @type {const} */ ([1, 3]).map((first) => new Cta608Parser(first, this.#handlerFor(CHANNELS[first - 1]), this.#handlerFor(CHANNELS[first])));
   }
 
   /** @type {(channel: string) => {newCue(start: number, end: number, screen: CaptionScreen): void}} */

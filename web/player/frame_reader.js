@@ -19,6 +19,8 @@ const PICTURE_SPAN_MS = 250;
 const SKEW_MS = { least: 700, most: 3500, margin: 700 };
 const LONGEST_BATCH_MS = 1200; // A muxer may gather audio for up to a second.
 
+const isJump = (/** @type {number} */ step) => step < -LONGEST_STEP_MS.back || step > LONGEST_STEP_MS.forward;
+
 export class FrameReader {
   /** Timestamps have begun afresh, so the player needs a new stream. */
   broken = false;
@@ -36,6 +38,7 @@ export class FrameReader {
   #heardAtDts = NaN;
   #pictureBornAt = NaN; // Of the segment that brought the last picture.
   #soundShiftMs = 0;
+  #freshSoundPts = NaN; // As it came, of the latest frame of audio that was no repeat.
   #picturesPaused = false; // Since that rung began, no picture has come.
 
   /**
@@ -80,7 +83,7 @@ export class FrameReader {
     if (frame.kind === "picture" || this.audioOnly) for (const cue of this.#cues.splice(0)) this.#audience.onCue?.(cue, frame.pts);
     if (frame.kind === "sound") return !this.broken && this.#placeSound(frame, ageMs);
     const step = frame.dts - this.#lastDts;
-    this.broken ||= step < -LONGEST_STEP_MS.back || step > LONGEST_STEP_MS.forward;
+    this.broken ||= isJump(step) || (this.#picturesPaused && !frame.repeated && Math.abs(frame.dts - this.soundPts) > OLDEST_MS);
     if (step <= 0) frame.dts = this.#lastDts + 1;
     frame.pts = Math.max(frame.pts, frame.dts);
     if (Number.isNaN(step)) this.#heardAtDts = frame.dts;
@@ -93,6 +96,11 @@ export class FrameReader {
   #placeSound(sound, ageMs) {
     const skew = sound.pts - this.#lastDts;
     if (Number.isNaN(skew) && !this.#picturesPaused) return false;
+    if (!sound.repeated) {
+      this.broken = this.#picturesPaused && isJump(sound.pts - this.#freshSoundPts);
+      this.#freshSoundPts = sound.pts;
+      if (this.broken) return false;
+    }
     const most = Math.max(SKEW_MS.least, Math.min(OLDEST_MS - SKEW_MS.margin - ageMs - this.reserveMs, SKEW_MS.most));
     if (Math.abs(skew) < SKEW_MS.least / 2) this.#soundShiftMs = 0;
     else if (Math.abs(skew + this.#soundShiftMs) > most) this.#soundShiftMs = -skew;
