@@ -43,6 +43,9 @@ std::string as_written(const toml::source_region& place) {
   std::ifstream file{*place.path};
   std::string line;
   for (toml::source_index number = 0; number < place.begin.line; ++number) std::getline(file, line);
+  // Columns count characters, but not a byte order mark.
+  if (line.starts_with("\uFEFF")) line.erase(0, 1);
+  std::erase_if(line, [](unsigned char byte) { return byte >> 6 == 2; });
   return line.erase(0, place.begin.column - 1).substr(0, place.end.column - place.begin.column);
 }
 

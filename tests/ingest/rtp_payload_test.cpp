@@ -34,5 +34,10 @@ TEST(RtpPayload, NeitherADynamicTypeNorAFalseBitForPaddingLeavesTheHeaderIn) {
               packets);
 }
 
+TEST(RtpPayload, AHeaderAndThreePacketsDoNotPassForThreeOfM2ts) {
+  const Bytes packets(3 * kTsPacketBytes, kTsSyncByte);
+  EXPECT_EQ(payload_of(testing::join({{0x80, 33, 0, 0, 0x47, 0, 0, 0, 0, 0, 0, 0}, packets})), packets);
+}
+
 }  // namespace
 }  // namespace mixcast::ingest

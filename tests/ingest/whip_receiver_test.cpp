@@ -176,6 +176,19 @@ TEST_F(WhipReceiver, ShortMutesDoNotAddUp) {
   }
 }
 
+TEST(LipSync, ReportsCountWhilePacketsComeInBatches) {
+  LipSync sync;
+  for (Duration time{}; time < 5s; time += 20ms) {
+    const Instant now = Instant{} + (time / 100ms + 1) * 100ms;
+    for (const auto track : {LipSync::Track::kVideo, LipSync::Track::kAudio}) {
+      sync.note_packet(track, now, time);
+      if (time == 2s) sync.note_report(track, track == LipSync::Track::kVideo ? 2600ms : 2000ms, time);
+    }
+    sync.advance(now);
+  }
+  EXPECT_EQ(sync.delay(LipSync::Track::kVideo), 600ms);
+}
+
 TEST(LipSync, JitterMovesNothing) {
   LipSync sync;
   Random line{1};

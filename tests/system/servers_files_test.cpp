@@ -70,6 +70,9 @@ TEST_F(ServersFiles, AWholeNumberMayEndInPointZero) {
   std::ofstream{config, std::ios::app} << "keep_mb = 1_500.0 # MB\nzebra = 1\n";
   EXPECT_GT(run("MIXCAST_CONFIG", config, {"check", "broadcast"}), 0);
   EXPECT_THAT(program->errors(), HasSubstr("no setting 'zebra'"));
+  std::ofstream{config} << "\uFEFFbroadcast = {title = 'Zürich', keep_mb = 500.0, zebra = 1}\n";
+  EXPECT_GT(run("MIXCAST_CONFIG", config, {"check", "broadcast"}), 0);
+  EXPECT_THAT(program->errors(), HasSubstr("no setting 'zebra'"));
 }
 
 TEST_F(ServersFiles, TwoRolesThatDifferNeedTheFlag) {

@@ -48,9 +48,8 @@ void LipSync::note_report(Track track, Duration sender_time, Duration time) {
 }
 
 void LipSync::advance(Instant now) {
-  if (pause_) {
+  if (pause_ && now >= pause_->judged_at) {
     const Pause pause = *pause_;
-    if (now < pause.judged_at) return;
     pause_.reset();
     // A stall of the line, or of either host, makes the video late too.
     if (pause.audio_rise >= kShortestPause && pause.video_rise < pause.audio_rise / 2) {
@@ -58,7 +57,7 @@ void LipSync::advance(Instant now) {
       audio_.offsets.clear();
     }
   }
-  follow_reports();
+  if (!holds_audio()) follow_reports();
 }
 
 void LipSync::follow_reports() {
@@ -72,6 +71,7 @@ void LipSync::follow_reports() {
   const Duration by_arrival = audio_.lag.value_or(0s) - video_.lag.value_or(0s);
   if (!all_agree || abs(wanted - by_arrival) >= kMostSkew) return;
   (wanted > moved ? audio_ : video_).delay += abs(wanted - moved);
+  pause_.reset();  // It must not count twice.
 }
 
 }  // namespace mixcast::ingest::whip
