@@ -107,7 +107,7 @@ void PageSite::tick(Instant now) {
   doors_.exchange(now);
   stream_.tick(now, wall_clock());
   std::erase_if(hls_players_, [&](const auto& player) { return now - player.second > kPlayerGone; });
-  if (past_) past_->tick(now, wall_clock());
+  if (past_) past_->tick(now);
 }
 
 http::Response PageSite::respond(const http::Request& request) {

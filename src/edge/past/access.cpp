@@ -28,7 +28,6 @@ void Access::set_event(const EventState& event) {
 }
 
 std::string Access::folder(EventTime wall_clock, EventTime ticket_ends) const {
-  if (is_open_) return {};
   EventTime end{(wall_clock.time_since_epoch() / kFolderPeriod + 2) * kFolderPeriod};
   // Tickets that end within the same minute share a folder, as long as a page has time to use it.
   if (const EventTime minute = std::chrono::floor<std::chrono::minutes>(ticket_ends); ticket_ends < end)

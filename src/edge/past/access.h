@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/fair_share.h"
+#include "edge/past/server_key.h"
 #include "edge/tracker/door.h"
 #include "platform/http/message.h"
 #include "platform/os/system.h"
@@ -24,8 +25,10 @@ class Access {
   [[nodiscard]] bool is_open() const { return is_open_; }
   [[nodiscard]] tracking::Door& door() { return door_; }
 
-  // "SECRET/", or empty in an open event.
-  [[nodiscard]] std::string folder(EventTime wall_clock, EventTime ticket_ends = EventTime::max()) const;
+  // Nothing in an open event.
+  [[nodiscard]] std::optional<ServerKey> server_key() const {
+    return !is_open_ && secrets_ ? std::optional{ServerKey{*secrets_}} : std::nullopt;
+  }
   // The rest of a path that begins with a folder that is served.
   [[nodiscard]] std::optional<std::string_view> file_in(EventTime wall_clock, std::string_view path) const;
   // Checks the request's ticket, and redirects it to the head in the current folder.
@@ -37,6 +40,8 @@ class Access {
     Instant until;
   };
 
+  // With its slash.
+  [[nodiscard]] std::string folder(EventTime wall_clock, EventTime ticket_ends) const;
   [[nodiscard]] std::string folder_until(std::uint32_t unix_seconds) const;
   // The trackers tell only of other servers' holders.
   [[nodiscard]] tracking::Door::Standing take_seat(Instant now, const ticket::Ticket& ticket,

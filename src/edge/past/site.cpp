@@ -31,6 +31,7 @@ Site::Site(const ChannelId& channel, std::shared_ptr<Source> source)
 
 void Site::set_event(const EventState& event) {
   access_.set_event(event);
+  store_.set_key(access_.server_key());
   store_.note_run(event.beacon.beacon.end ? 0 : event.beacon.beacon.first_segment);
 }
 
@@ -44,12 +45,12 @@ void Site::set_edges(const std::vector<Address>& edges) {
   for (const Address& edge : edges) edges_.insert({edge.ip});
 }
 
-void Site::tick(Instant now, EventTime wall_clock) {
+void Site::tick(Instant now) {
   if (!access_.is_known()) return;
   joined_ = std::min(joined_, now);
   const Duration period =
       store_.head() ? kIdlePeriod : std::clamp(now - joined_, kBusyPeriod, kPeriodWhileOff * 2) / 2;
-  store_.refresh_head(now, root_ + access_.folder(wall_clock), period);
+  store_.refresh_head(now, root_, period);
 }
 
 // No cache may keep a refusal, since each can soon be wrong.
@@ -68,14 +69,24 @@ http::Response Site::route(Instant now, EventTime wall_clock, const http::Reques
   if (!access_.is_known()) return {.status = 503, .body = "this server has not joined the event\n"};
   const std::string_view path = std::string_view{request.path}.substr(root_.size());
   if (path == kHeadName && !access_.is_open()) return access_.admit(now, wall_clock, request);
-  const auto file = access_.file_in(wall_clock, path);
+  const Address client{request.from.ip};
+  if (const auto file = access_.file_in(wall_clock, path)) return serve(now, *file, client);
+  const ServerKey key = access_.server_key().value();
+  const auto file = key.name_in(path);
   if (!file) return {.status = 403, .body = "this folder is not served; show the ticket again\n"};
+  http::Response response = serve(now, *file, client, true);
+  if (response.shared_body) {
+    const auto body = std::make_shared<const std::string>(key.encrypt(*file, response.shared_body->bytes));
+    response.shared_body = {*body, body};
+  }
+  return response;
+}
 
-  const std::string folder = root_ + access_.folder(wall_clock);
-  store_.refresh_head(now, folder, kBusyPeriod);
+http::Response Site::serve(Instant now, std::string_view file, const Address& client, bool only_whole) {
+  store_.refresh_head(now, root_, kBusyPeriod);
   if (file == kHeadName) return serve_head(now);
-  const auto name = SliceName::parse(*file);
-  return name ? serve_slice(now, folder, *name, {request.from.ip}) : http::not_found();
+  const auto name = SliceName::parse(file);
+  return name ? serve_slice(now, *name, client, only_whole) : http::not_found();
 }
 
 // After a try that has failed, the client had better ask another server at once.
@@ -105,15 +116,15 @@ http::Response Site::serve_head(Instant now) const {
   return response;
 }
 
-http::Response Site::serve_slice(Instant now, const std::string& folder, const SliceName& name,
-                                 const Address& client) {
+http::Response Site::serve_slice(Instant now, const SliceName& name, const Address& client, bool only_whole) {
   const std::optional<Head>& head = store_.head();
   if (!head || !head->covers(name))
     return now - store_.head_heard() > kOldestHead ? no_origin() : http::not_found();
   if (!head->is_complete(name.slot)) return later("that has not been recorded yet", 404);
   if (!edges_.contains(client) && !bytes_.allows(now, client)) return full(now);
-  const Store::Entry entry = store_.slice(now, folder, name);
-  if (entry.kind == Answer::Kind::kLater) return later("it is on its way");
+  const Store::Entry entry = store_.slice(now, root_, name);
+  if (entry.kind == Answer::Kind::kLater || (only_whole && entry.arriving != nullptr))
+    return later("it is on its way");
   if (entry.kind == Answer::Kind::kAbsent) return http::not_found();
 
   // The debt is at most 2 s, or one that was run up in a shortage would outlast it.

@@ -23,7 +23,7 @@ class Site {
   void set_edges(const std::vector<Address>& edges);
   void set_drained(bool is_drained) { is_drained_ = is_drained; }
   // Call it a few times a second.
-  void tick(Instant now, EventTime wall_clock);
+  void tick(Instant now);
 
   [[nodiscard]] const std::string& root() const { return root_; }
   [[nodiscard]] http::Response respond(Instant now, EventTime wall_clock, const http::Request& request);
@@ -34,9 +34,11 @@ class Site {
   [[nodiscard]] http::Response route(Instant now, EventTime wall_clock, const http::Request& request);
   [[nodiscard]] http::Response no_origin() const;
   [[nodiscard]] http::Response full(Instant now);
+  [[nodiscard]] http::Response serve(Instant now, std::string_view file, const Address& client,
+                                     bool only_whole = false);
   [[nodiscard]] http::Response serve_head(Instant now) const;
-  [[nodiscard]] http::Response serve_slice(Instant now, const std::string& folder, const SliceName& name,
-                                           const Address& client);
+  [[nodiscard]] http::Response serve_slice(Instant now, const SliceName& name, const Address& client,
+                                           bool only_whole);
 
   std::string root_;
   Access access_;

@@ -30,6 +30,7 @@ class Store {
   void refresh_head(Instant now, const std::string& folder, Duration most_age);
   // A run that begins there is on air, so an event that has ended below it is offered no more.
   void note_run(SegmentId first);
+  void set_key(const std::optional<ServerKey>& key) { source_->set_key(key); }
   [[nodiscard]] bool has_archive() const { return source_->is_archive(); }
   // The last that came. Nothing if rewind is off, or no source has answered yet.
   [[nodiscard]] const std::optional<Head>& head() const { return head_; }

@@ -23,15 +23,18 @@ class Upstream final : public Source {
   Upstream(const ChannelId& channel, UpstreamOptions options, const std::atomic<std::uint16_t>& web_port)
       : channel_(channel), options_(std::move(options)), web_port_(web_port) {}
 
+  void set_key(const std::optional<ServerKey>& key) override {
+    const std::scoped_lock lock{mutex_};
+    key_ = key;
+  }
+
   // An origin that is cut off from its partners still answers, so the others are asked when one has no news.
   Answer fetch_head(const std::string& folder, const std::stop_token& stop) override {
-    std::string path = folder + std::string{kHeadName};
-    if (options_.are_guessed) path += fmt::format("?{}", kOnlyOrigins);
     Answer best;
     for (const std::string& origin : origins()) {
       if (stop.stop_requested()) break;
       if (best.head && failed_.contains(origin) && host_now() < failed_[origin] + kRestAfterFailure) continue;
-      http::Client::Answer got = get(origin, path, kHeadPatience, stop);
+      http::Client::Answer got = fetch(origin, folder, kHeadName, kHeadPatience, stop);
       if (got.status == 404 && !best.head) best.kind = Kind::kAbsent;
       const std::optional<Head> head = verify_head(channel_, got.body);
       if (!head && got.status != 503) failed_[origin] = host_now();
@@ -50,7 +53,7 @@ class Upstream final : public Source {
     const std::string key = name.to_string();
     if (auto file = disk_ ? disk_->get(key) : std::nullopt; file && verify_slice(channel_, name, *file))
       return {Kind::kFound, std::move(*file), true};
-    http::Client::Answer got = get(leader(), folder + key, kSlicePatience, stop, progress);
+    http::Client::Answer got = fetch(leader(), folder, key, kSlicePatience, stop, progress);
     const std::optional<Slice> slice = verify_slice(channel_, name, got.body);
     if (!slice) return {got.status == 404 ? Kind::kAbsent : Kind::kLater};
     if (disk_ && slice->is_final) disk_->put(key, got.body);
@@ -92,6 +95,21 @@ class Upstream final : public Source {
     disk_ = std::move(*opened);
   }
 
+  http::Client::Answer fetch(const std::string& origin, const std::string& folder, std::string_view name,
+                             Duration patience, const std::stop_token& stop,
+                             const http::Client::Progress& progress = {}) {
+    std::unique_lock lock{mutex_};
+    const std::optional<ServerKey> key = key_;
+    lock.unlock();
+    std::string path = folder + (key ? key->path_of(name) : std::string{name});
+    if (options_.are_guessed && name == kHeadName) path += fmt::format("?{}", kOnlyOrigins);
+    if (!key) return get(origin, path, patience, stop, progress);
+    // Nothing can be passed on early, but each piece still renews the patience.
+    const http::Client::Progress keep_waiting = [](std::string_view, std::size_t) {};
+    const http::Client::Answer got = get(origin, path, patience, stop, progress ? keep_waiting : nullptr);
+    return {got.status, key->decrypt(name, got.body).value_or("")};
+  }
+
   // The status is 0 if no answer came.
   http::Client::Answer get(const std::string& origin, const std::string& path, Duration patience,
                            const std::stop_token& stop, const http::Client::Progress& progress = {}) {
@@ -126,6 +144,7 @@ class Upstream final : public Source {
   std::once_flag opened_;
   std::unique_ptr<DiskCache> disk_;
   std::mutex mutex_;
+  std::optional<ServerKey> key_;
   std::string leader_;
   std::vector<Idle> idle_;
 };
