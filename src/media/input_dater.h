@@ -45,6 +45,7 @@ class InputDater {
   [[nodiscard]] std::optional<Duration> take_stall() { return std::exchange(stall_, std::nullopt); }
   // How old the input is, while its source is behind.
   [[nodiscard]] std::optional<Duration> lag() const;
+  [[nodiscard]] Duration forgiven_lag() const { return lag_.forgiven(); }
 
  private:
   struct Pace {

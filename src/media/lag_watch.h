@@ -31,6 +31,8 @@ class LagWatch {
   [[nodiscard]] bool keeps_pace() const;
   // While the source is behind: the latest frame's birth.
   [[nodiscard]] std::optional<Instant> latest_birth() const;
+  // The lag that has been forgiven, less what the source has made up for since. It may yet be a hidden queue.
+  [[nodiscard]] Duration forgiven() const { return forgiven_; }
 
  private:
   struct Sample {
@@ -52,6 +54,7 @@ class LagWatch {
   bool has_gained_ = false;   // Since that pause.
   Duration after_pause_{};    // The lag with which it ended.
   Duration batch_pause_{};    // The latest that it made up for at once, as between two batches.
+  Duration forgiven_{};
   bool believed_ = false;
   bool behind_ = false;
 };

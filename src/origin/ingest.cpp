@@ -16,6 +16,7 @@ constexpr Duration kLongestDoubt = 1s;
 constexpr Duration kNoticeableStall = 500ms;
 constexpr Duration kUnplayableLag = 1s;
 constexpr Duration kLongestLag = 2s;
+constexpr Duration kNoticeableLostTime = 3s;
 constexpr Duration kLongestCatchingUp = 500ms;  // A stop has 2 s.
 constexpr int kReadsOfAPipe = 4;
 constexpr Duration kRefill = 200ms;  // For what waits behind the pipe, on a busy machine.
@@ -76,6 +77,7 @@ Result<> Ingest::advance(Instant now, bool readable) {
   cutter_.handle_wakeup(now);
   collect_cuts();
   warn_of_oddities(now);
+  warn_of_forgiven_lag();
   warn_of_losses(now);
   return outcome;
 }
@@ -111,9 +113,17 @@ void Ingest::close(Instant now) {
   finish(now);
 }
 
-void Ingest::catch_up_and_close() {
+void Ingest::catch_up_and_close() { hurry(host_now() + kLongestCatchingUp); }
+
+void Ingest::save_backlog(Instant until) {
+  holds_cuts_ = false;
+  cuts_.clear();
+  held_bytes_ = 0;
+  hurry(std::max(until, host_now() + kLongestCatchingUp));
+}
+
+void Ingest::hurry(Instant until) {
   note_awake(host_now());
-  const Instant until = host_now() + kLongestCatchingUp;
   announce_hurry(fd_, true);
   read_backlog_and_close(until);
   announce_hurry(fd_, false);
@@ -171,6 +181,7 @@ void Ingest::collect_cuts() {
   while (auto cut = cutter_.poll_cut()) {
     cut->source = std::exchange(next_source_, next_source_.plus(cut->size));
     if (on_cut_) on_cut_(*cut);
+    if (!holds_cuts_) continue;
     held_bytes_ += cut->size;
     cuts_.push_back(std::move(*cut));
   }
@@ -288,6 +299,19 @@ void Ingest::warn_of_oddities(Instant now) {
   if (now < next_warning_) return;
   next_warning_ = now + kWarningInterval;
   if (!empty_ && !cutter_.saw_keyframe() && !only_sound) warnings_.emplace_back(kNoKeyframe);
+}
+
+// Again each time that it has doubled.
+void Ingest::warn_of_forgiven_lag() {
+  const Duration forgiven = dater_.forgiven_lag();
+  if (forgiven < kUnplayableLag) forgiven_reported_ = 0s;
+  if (forgiven < std::max(kNoticeableLostTime, 2 * forgiven_reported_)) return;
+  forgiven_reported_ = forgiven;
+  warnings_.push_back(
+      fmt::format("the encoder's timestamps have fallen {:.1f} s behind the clock. Its video is played as "
+                  "live, but is that much "
+                  "older if it queues in the encoder or in a gateway: check their load",
+                  to_seconds(forgiven)));
 }
 
 void Ingest::warn_of_losses(Instant now) {

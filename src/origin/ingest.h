@@ -33,6 +33,8 @@ class Ingest {
   void close(Instant now);
   // The same, for a stop, once it has read the pipe, and what follows a backlog within half a second.
   void catch_up_and_close();
+  // The same when nothing more will be published, so that only `on_cut` gets the cuts, and they need no room.
+  void save_backlog(Instant until);
   // These two are for an End, from then on. They give up, with a warning, once more has been read than can
   // have been waiting, or if nothing of it comes. Only the second waits for room however long.
   void close_once_read(Instant now);
@@ -66,6 +68,7 @@ class Ingest {
   // Whether anything waits to be read, or was still coming at full speed a moment ago.
   [[nodiscard]] bool is_behind(Instant now) const;
   bool has_patience(Instant now, bool waits_for_room);
+  void hurry(Instant until);
   void read_backlog_and_close(Instant until);
   void finish(Instant now);
   Result<> read(Instant now);
@@ -74,6 +77,7 @@ class Ingest {
   Result<> end(Instant now);
   void collect_cuts();
   void warn_of_oddities(Instant now);
+  void warn_of_forgiven_lag();
   void warn_of_losses(Instant now);
 
   int fd_;
@@ -96,6 +100,7 @@ class Ingest {
   Instant last_progress_ = kLongAgo;
   bool writer_was_idle_ = false;  // Since the End or the stop.
   bool gave_up_ = false;
+  bool holds_cuts_ = true;
   bool ended_ = false;
   bool empty_ = true;
   bool has_begun_ = false;
@@ -107,6 +112,7 @@ class Ingest {
   Instant next_stall_warning_ = kLongAgo;
   Instant lagging_since_ = kNever;
   Instant next_lag_warning_ = kLongAgo;
+  Duration forgiven_reported_{};
   Instant next_warning_;
   std::uint64_t junk_reported_ = 0;
   Continuity continuity_;

@@ -8,6 +8,7 @@
 #include "origin/origin_port.h"
 #include "origin/recorder.h"
 #include "platform/net/loop.h"
+#include "platform/os/stop.h"
 
 namespace mixcast {
 namespace {
@@ -16,6 +17,7 @@ namespace {
 constexpr Rate kOneCoreUplink = Rate::kbps(250'000);
 constexpr Duration kMaxWaitToEnd = 5s;      // For the trackers, to tell them that the event is over.
 constexpr Duration kLongestEnding = 700ms;  // SIGTERM allows 2 s.
+constexpr Duration kLongestSaving = 1s;     // The disk then has 0.5 s, until the process is ended.
 constexpr const char* kWhenFull =
     ". Nothing is sent that is not stored. Free some room, or start again with --oldest-gives-way or "
     "--keep-mb";
@@ -136,9 +138,12 @@ class OriginHost {
     tell_of_end();
     take_stock();
     recorder_.hear_witnesses().or_else(warn);
-    ingest_.catch_up_and_close();
+    set_last_words(
+        "mixcast: the stop could wait no longer for the disk: the recording may lack the last input\n");
+    ingest_.save_backlog(std::min(stop_seen_, host_now()) + kLongestSaving);
     while (const auto warning = ingest_.poll_warning()) warn(*warning);
     const Result<> kept = keeper_.finish();
+    set_last_words(nullptr);
     events_.drain();
     return outcome_ ? kept : outcome_;
   }
@@ -220,6 +225,7 @@ class OriginHost {
   // A stop that comes just after the organizer's End leaves that a moment to be stored and announced.
   bool finishes_end() {
     const Instant now = host_now();
+    stop_seen_ = std::min(stop_seen_, now);
     follow_ledger(now);
     if (!wants_end()) return false;
     if (stop_at_ == kNever) {
@@ -335,6 +341,7 @@ class OriginHost {
 
   const Instant started_ = host_now();
   Instant end_wished_ = kNever;  // With partners. Input that was read by then belongs to the event.
+  Instant stop_seen_ = kNever;
   Instant stop_at_ = kNever;
   std::optional<EventTime> missed_end_;  // As in Serving, if we stood by then.
   bool is_dismissed_ = false;

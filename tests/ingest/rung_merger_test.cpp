@@ -8,6 +8,7 @@
 #include "origin/ingest/keyframe_aligner.h"
 #include "origin/ingest/program_chooser.h"
 #include "tests/support/coded_ladder.h"
+#include "tests/support/known_issue.h"
 #include "tests/support/packets.h"
 
 namespace mixcast::ingest {
@@ -110,6 +111,22 @@ TEST_F(Merging, ANewTranscoderBeginsAtTheNextKeyframe) {
   run(40, 5);
   EXPECT_EQ(starts, 2);
   EXPECT_EQ(numbers(kRungPid), ranges({{0, 24}, {50, 77}}));
+}
+
+TEST_F(Merging, ATranscoderThatDiesCostsItsRungNothing) {
+  run(30, 5);
+  merger.end_transcoded(false);
+  run(1, 1000);
+  known_issue([&] { EXPECT_EQ(starts, 2) << "Its successor waits for a keyframe."; });
+  run(20, 1000);
+  EXPECT_EQ(starts, 2);
+}
+
+TEST_F(Merging, TheSourceGoesOnTowardsTheDiskWithinThePromisedTime) {
+  run(100, 5);
+  const Duration in_memory = (100 - std::ssize(numbers(kVideoPid))) * 40ms;
+  EXPECT_LE(in_memory, 530ms);
+  known_issue([&] { EXPECT_LT(in_memory, 400ms); });
 }
 
 TEST_F(Merging, AStallJustAfterAKeyframeCostsTheRungNothing) {

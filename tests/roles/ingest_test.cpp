@@ -57,6 +57,17 @@ TEST_F(Ingesting, WhatCameBeforeTheFirstKeyframeIsNamedOnce) {
   EXPECT_EQ(ingest.poll_warning(), std::nullopt);
 }
 
+TEST_F(Ingesting, LagThatIsPlayedAsLiveIsNamed) {
+  announce_clear_line(source.writing.get(), true);
+  write(keyframe(1));
+  Duration time{};
+  for (int i = 0; i < 100; ++i) write(counted(frame(1, false, time += 100ms)));
+  EXPECT_EQ(ingest.poll_warning(), std::nullopt);
+  for (int i = 0; i < 250; ++i) write(counted(frame(1, false, time += 80ms)));
+  EXPECT_THAT(ingest.poll_warning().value_or(""), HasSubstr("behind the clock"));
+  EXPECT_EQ(ingest.poll_warning(), std::nullopt);
+}
+
 TEST_F(Ingesting, AStopWaitsForWhatIsQueuedBehindABacklog) {
   // A stop owes nothing to a writer that this machine has held up. Only the writer's own time decides that.
   for (Duration took = 1h; took > 400ms;) {
@@ -93,6 +104,21 @@ TEST_F(Ingesting, AStopLeavesNoBacklogUnreadHoweverLong) {
   while (const auto cut = stopping.poll_cut()) read += cut->size;
   EXPECT_GE(read, keyframe(300).size() + 10 * frame(1).size()) << "Only the frame that comes late is lost.";
   known_issue([&] { EXPECT_EQ(read, keyframe(300).size() + 11 * frame(1).size()); });
+}
+
+TEST_F(Ingesting, AStopSavesMoreOfABacklogThanCanWaitToBePublished) {
+  std::size_t saved = 0;
+  Ingest stopping{host_now(), source.reading.get(), [&](const Cut& cut) { saved += cut.size; }};
+  const Bytes picture = keyframe(300);
+  constexpr int kPictures = 700;  // 39 MB.
+  announce_backlog(source.writing.get(), true);
+  const std::jthread queue{[&] {
+    for (int i = 0; i < kPictures; ++i) write_all(source.writing.get(), picture);
+    source.writing = {};
+  }};
+  stopping.save_backlog(host_now() + 2min);
+  EXPECT_EQ(saved, kPictures * picture.size());
+  for (Bytes rest(picture.size()); read(source.reading.get(), rest.data(), rest.size()) > 0;) continue;
 }
 
 TEST_F(Ingesting, AStopReadsTheLittleThatWaitsAndSaysNothing) {

@@ -9,6 +9,7 @@
 #include "origin/control/stocktaker.h"
 #include "origin/status/distribution.h"
 #include "platform/net/udp_socket.h"
+#include "platform/os/backlog.h"
 #include "platform/os/stop.h"
 
 namespace mixcast {
@@ -105,6 +106,7 @@ class Director {
   bool end_is_due() {
     if (!end_requested()) return false;
     const Instant now = host_now();
+    if (end_due_ == kNever && !options_.plan.renditions.empty()) announce_end(intake_.fd());
     end_due_ = std::min(end_due_, options_.plan.renditions.empty() ? now : now + kLongestTranscoding);
     return now >= end_due_ || stop_requested();
   }

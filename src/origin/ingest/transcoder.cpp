@@ -14,6 +14,7 @@ constexpr std::size_t kMostUnwrittenBytes = 64 << 20;
 constexpr std::size_t kMostFinishing = 4;
 constexpr Duration kEncoderHasStopped = 200ms;
 constexpr Duration kLongestSleep = 50ms;  // Nothing wakes us for a hurry.
+constexpr Duration kTimeToDrain = 200ms;  // A stop may wait for only 500 ms.
 constexpr Duration kTimeToCatchUp = 10s;
 constexpr Duration kLongestRest = 16s;
 
@@ -43,15 +44,24 @@ void Transcoder::write(ByteView packets) {
 }
 
 void Transcoder::run() {
-  for (Instant closed_at = kNever;; sleep()) {
+  for (Instant closed_at = kNever, hurried_at = kNever;; sleep()) {
     const bool open = take_arrivals();
     const Instant now = host_now();
     if (!open) closed_at = std::min(closed_at, now);
-    tend_process(now, open);
+    const bool hurries = hurry_is_announced(STDOUT_FILENO);
+    hurried_at = hurries ? std::min(hurried_at, now) : kNever;
+    const bool is_silent = now - last_arrival_ > kEncoderHasStopped;
+    // FFmpeg gives up its last pictures only when its input ends.
+    const bool drains = !open || hurries || (is_silent && end_is_announced(STDOUT_FILENO));
+    tend_process(now, !drains);
     // An origin that stops must get the source, with its rungs or without.
-    const Bytes due = merger_.poll(hurry_is_announced(STDOUT_FILENO) ? kNever : now);
-    sink_(due, !open || (merger_.held_bytes() > 0 && now - last_arrival_ > kEncoderHasStopped));
-    if (const std::lock_guard lock{mutex_}; merger_.held_bytes() + arrived_bytes_ == 0)
+    const bool gives_all = hurries && (!process_ || now - hurried_at >= kTimeToDrain);
+    Bytes due = merger_.poll(gives_all ? kNever : now);
+    if (gives_all || (drains && !process_ && merger_.held_bytes() == 0))
+      std::ranges::copy(merger_.finish(), std::back_inserter(due));
+    sink_(due, !open || (merger_.held_bytes() > 0 && is_silent));
+    if (const std::lock_guard lock{mutex_};
+        merger_.held_bytes() + arrived_bytes_ == 0 && (!process_ || gives_all))
       announce_delay(STDOUT_FILENO, false);
     if (!open && merger_.held_bytes() == 0 && (!process_ || now - closed_at >= kLongestTranscoding)) break;
   }
@@ -112,7 +122,7 @@ void Transcoder::tend_process(Instant now, bool open) {
     merger_.switch_transcoder();
   }
   finishing_.empty() ? merger_.add_transcoded(process_->advance()) : process_->write_input();
-  if (process_->has_ended() && !open) {
+  if (process_->has_ended() && process_->is_closed()) {
     merger_.end_transcoded(true);
     return process_.reset();
   }

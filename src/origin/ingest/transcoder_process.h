@@ -29,6 +29,7 @@ class TranscoderProcess {
 
   [[nodiscard]] std::array<pollfd, 2> interests() const;
   [[nodiscard]] std::size_t unwritten_bytes() const { return unwritten_bytes_; }
+  [[nodiscard]] bool is_closed() const { return closes_; }
   [[nodiscard]] bool has_ended() const { return ended_; }
   // The last line of its log.
   [[nodiscard]] const std::string& last_words() const { return last_words_; }

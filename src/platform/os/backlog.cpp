@@ -11,12 +11,12 @@
 namespace mixcast {
 namespace {
 
-// Each is a lock on one byte. The last is the reader's, whose end allows only a read lock.
-enum Sign : off_t { kBacklog, kWriter, kLateness, kClearLine, kWatchedLine, kDelay, kHurry };
+// Each is a lock on one byte. The last two are the reader's, whose end allows only a read lock.
+enum Sign : off_t { kBacklog, kWriter, kLateness, kClearLine, kWatchedLine, kDelay, kHurry, kEnd };
 
 void set_sign(int end, Sign sign, bool raised) {
   struct flock lock {};
-  lock.l_type = !raised ? F_UNLCK : sign == kHurry ? F_RDLCK : F_WRLCK;
+  lock.l_type = !raised ? F_UNLCK : sign >= kHurry ? F_RDLCK : F_WRLCK;
   lock.l_start = sign;
   lock.l_len = 1;
   fcntl(end, F_SETLK, &lock);
@@ -82,6 +82,10 @@ bool delay_is_announced(int reading) { return holder_of(reading, kDelay).has_val
 void announce_hurry(int reading, bool hurries) { set_sign(reading, kHurry, hurries); }
 
 bool hurry_is_announced(int writing) { return holder_of(writing, kHurry).has_value(); }
+
+void announce_end(int reading) { set_sign(reading, kEnd, true); }
+
+bool end_is_announced(int writing) { return holder_of(writing, kEnd).has_value(); }
 
 std::size_t unread_bytes(int fd) {
   int unread = 0;

@@ -31,6 +31,9 @@ void announce_delay(int writing, bool holds_input);
 [[nodiscard]] bool delay_is_announced(int reading);
 void announce_hurry(int reading, bool hurries);
 [[nodiscard]] bool hurry_is_announced(int writing);
+// The reader will soon close the input, which is to go on as usual until then.
+void announce_end(int reading);
+[[nodiscard]] bool end_is_announced(int writing);
 // In a pipe or a stream's socket.
 [[nodiscard]] std::size_t unread_bytes(int fd);
 

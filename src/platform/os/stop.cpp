@@ -1,5 +1,6 @@
 #include "platform/os/stop.h"
 
+#include <poll.h>
 #include <sys/eventfd.h>
 #include <sys/time.h>
 #include <unistd.h>
@@ -7,12 +8,22 @@
 #include <atomic>
 #include <cerrno>
 #include <csignal>
+#include <cstring>
+#include <tuple>
 
 namespace mixcast {
 namespace {
 
 std::atomic<bool> requested = false;
 std::atomic<bool> hung_up = false;
+std::atomic<const char*> last_words = nullptr;
+
+void on_overdue(int /*signal*/) {
+  pollfd log{STDERR_FILENO, POLLOUT};
+  if (const char* line = last_words; line != nullptr && poll(&log, 1, 0) > 0)
+    std::ignore = write(STDERR_FILENO, line, std::strlen(line));
+  _exit(0);
+}
 
 void on_terminate(int /*signal*/) {
   const int saved_errno = errno;
@@ -28,7 +39,7 @@ void handle_signals() {
   (void)stop_fd();  // Not to be made inside a handler.
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
-  std::signal(SIGALRM, [](int) { _exit(0); });
+  std::signal(SIGALRM, on_overdue);
   std::signal(SIGTERM, on_terminate);
   std::signal(SIGINT, on_terminate);
   if (std::signal(SIGHUP, on_terminate) == SIG_IGN) std::signal(SIGHUP, SIG_IGN);  // As under nohup.
@@ -36,6 +47,8 @@ void handle_signals() {
   sigemptyset(&none);
   pthread_sigmask(SIG_SETMASK, &none, nullptr);
 }
+
+void set_last_words(const char* line) { last_words = line; }
 
 void survive_hangups() {
   std::signal(SIGHUP, [](int) { hung_up = true; });

@@ -6,6 +6,9 @@ namespace mixcast {
 // A closed pipe and a file size limit become errors instead of signals.
 void handle_signals();
 
+// A line for stderr, in case the process has to be ended so. It must be a constant. Null takes it back.
+void set_last_words(const char* line);
+
 // SIGHUP requests a stop too, unless this is called.
 void survive_hangups();
 // Whether one has been survived since the last call.

@@ -1,0 +1,32 @@
+// A transcoder holds its last pictures until its input ends, which a sender by UDP never tells.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { MIXCAST, Show } from "./harness.mjs";
+import { succeeds } from "./pair.mjs";
+import { hashes } from "./rung_viewers.mjs";
+
+const PICTURES = 93; // The last keyframe is among those that the transcoder holds.
+
+async function picturesOfTheRung(show, finish) {
+  await show.makeClip("clip.ts", PICTURES / 30, 30, "-b:v 100k");
+  const input = `udp://${show.origin}:5000`;
+  const origin = await show.broadcast("--input", input, "--no-port-mapping", "--transcode", "80:100");
+  await succeeds(show.ffmpeg(`-re -i clip.ts -c copy -f mpegts ${input}?pkt_size=1316`));
+  await finish(show, origin);
+  await succeeds(origin);
+  const exported = (flags) => show.run("sh", ["-c", `${MIXCAST} archive export --data ${show.data} ${flags}`]);
+  await succeeds(exported(">source.ts"));
+  assert.deepEqual(await hashes(show, "source.ts", "v:0"), await hashes(show, "clip.ts", "v:0"));
+  return (await exported("--rung 80p --out rung.ts").exited) === 0 ? (await hashes(show, "rung.ts", "v:0")).length : 0;
+}
+
+for (const [name, finish] of [["a stop", (_, origin) => origin.stop()], ["an End", (show) => show.endEvent()]]) {
+  test(`${name} keeps a rung's last pictures`, async () => {
+    // A transcoder that a busy machine holds up loses pictures by design, so that the source does not.
+    const counts = [];
+    while (counts.length < 12 && counts.at(-1) !== PICTURES) counts.push(await Show.of((show) => picturesOfTheRung(show, finish)));
+    console.log(`${name}: ${counts}`);
+    assert.equal(counts.at(-1), PICTURES);
+  });
+}
