@@ -106,7 +106,9 @@ bool LagWatch::resumes_its_batches(Duration lag) const {
 void LagWatch::forgive(Duration lag) {
   if (longest_pause_ > 0s && lag <= kGain) batch_pause_ = longest_pause_;
   due_ += lag;
-  forgiven_ = std::max<Duration>(forgiven_ + lag, 0s);
+  const Duration paused =
+      longest_pause_ > kMostInnocentLag ? std::clamp<Duration>(lag, 0s, longest_pause_) : 0s;
+  forgiven_ = std::max<Duration>(forgiven_ + lag - paused, 0s);
   born_ = std::max(born_, recent_.back().at - recent_.back().lag + lag);
   for (Sample& each : recent_) each.lag -= lag;
   longest_pause_ = 0s;

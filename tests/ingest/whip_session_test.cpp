@@ -43,5 +43,16 @@ TEST(WhipSession, AnEndThatNeverCameIsLogged) {
   EXPECT_THAT(log_with("sed d"), ::testing::Not(says_so));
 }
 
+TEST(WhipSession, TheFarewellIsRepeatedUntilThePublishersConsentHasExpired) {
+  const Instant end{1h};
+  Instant now = end;
+  std::vector<Duration> sent;
+  for (Farewell farewell{now, [&] { sent.push_back(now - end); }}; now < end + 2min;)
+    farewell.advance(now += 250ms);
+  ASSERT_EQ(sent.size(), 40);
+  EXPECT_EQ(sent.front(), 0s);
+  EXPECT_GT(sent.back(), 35s);
+}
+
 }  // namespace
 }  // namespace mixcast::ingest::whip

@@ -4,6 +4,7 @@
 
 #include "base/random.h"
 #include "media/input_dater.h"
+#include "tests/support/known_issue.h"
 #include "tests/support/packets.h"
 
 namespace mixcast::testing {
@@ -22,6 +23,8 @@ class Venue {
     for (const TsPacket packet : ts_packets(bytes)) dater_.date(now_, packet);
     for (int i = 0; i < 150 + seed; ++i) send();
   }
+
+  void make_frames_even() { key_weight_ = 1, spread_ = 0; }
 
   Frame send() {
     const double weight = frames_ % gop_ == 0 ? key_weight_ : random.between(1 - spread_, 1 + spread_);
@@ -83,6 +86,19 @@ TEST(LineLoad, ASlowEncoderThatAlsoPausesIsSoonPlayedAgain) {
     for (int i = 0; i < 1000; ++i) too_old += venue.send().age > 1s ? 1 : 0;
     EXPECT_LE(too_old, 125) << seed;
   }
+}
+
+// A narrow line would deliver the same bytes at the same times, and its video must not be played.
+TEST(LineLoad, ASlowEncoderWhoseFramesHaveOneSizeIsPlayed) {
+  Venue venue{1};
+  venue.make_frames_even();
+  for (int i = 0; i < 500; ++i) venue.send();
+  venue.frame_time = 50ms;
+  for (int i = 0; i < 1000; ++i) venue.send();
+  known_issue([&] { EXPECT_LT(venue.send().age, 6s); });
+  venue.frame_time = 40ms;
+  for (int i = 0; i < 30 * 25; ++i) venue.send();
+  EXPECT_LT(venue.send().age, 1s) << "It is played again once it keeps pace.";
 }
 
 TEST(LineLoad, ALineThatTurnsNarrowPassesNoOldVideoAsLive) {

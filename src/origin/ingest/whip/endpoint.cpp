@@ -48,9 +48,11 @@ class Endpoint {
       if (const std::lock_guard lock{mutex_}; !session) session = std::move(accepted_);
       const bool must_end = must_end_;  // Before the ports are read, so that nothing sent earlier is lost.
       for (const Fd& port : ports_) receive(port, session.get());
+      repeat_farewells(host_now());
       if (!session) continue;
       session->advance(host_now());
-      if (must_end || session->is_over()) std::exchange(session, nullptr)->finish(host_now());
+      if (must_end || session->is_over())
+        farewells_.push_back(std::exchange(session, nullptr)->finish(host_now()));
     }
   }
 
@@ -110,6 +112,11 @@ class Endpoint {
     return candidates;
   }
 
+  void repeat_farewells(Instant now) {
+    std::erase_if(farewells_, [&](const whip::Farewell& each) { return each.is_over(now); });
+    for (whip::Farewell& each : farewells_) each.advance(now);
+  }
+
   static void receive(const Fd& port, Session* session) {
     std::array<std::uint8_t, 2048> buffer{};
     for (int count = 0; count < kMostDatagramsAtOnce; ++count) {
@@ -130,6 +137,7 @@ class Endpoint {
   const std::vector<Fd> ports_;
   Stage& stage_;
   std::string session_path_;  // A secret, so it needs no key beside it.
+  std::vector<whip::Farewell> farewells_;
   std::atomic<bool> must_end_ = false;
   std::mutex mutex_;  // For the next one.
   std::unique_ptr<Session> accepted_;

@@ -75,18 +75,21 @@ void Session::give_up(const std::string& why) {
   if (!std::exchange(has_failed_, true)) tell(fmt::format("lost {} ({})", who_, why));
 }
 
-void Session::finish(Instant now) {
+Farewell Session::finish(Instant now) {
   if (!has_failed_) pass_on(kNever);
   // Only a later packet would show how many were sent.
   if (!has_failed_ && now - heard_ > kLongestFarewell) {
     tell(fmt::format("lost whatever {} sent in its last {:.1f} s, in which no packet came", who_,
                      std::chrono::duration<double>{now - heard_}.count()));
   }
-  if (const Bytes farewell = security_.close(); reply_ && !farewell.empty()) reply_(farewell);
+  Farewell farewell{now, [reply = reply_, alert = security_.close()] {
+                      if (reply && !alert.empty()) reply(alert);
+                    }};
   turn_->expect_conversion();
   if (const Bytes rest = remuxer_.finish(); !rest.empty()) spool_.write(rest);
   if (remuxer_.is_converting())
     tell(fmt::format("lost the last audio of {}, since FFmpeg did not convert it in time", who_));
+  return farewell;
 }
 
 }  // namespace mixcast::ingest::whip

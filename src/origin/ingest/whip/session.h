@@ -2,6 +2,7 @@
 
 #include "origin/ingest/spool.h"
 #include "origin/ingest/whip/dtls_srtp.h"
+#include "origin/ingest/whip/farewell.h"
 #include "origin/ingest/whip/remuxer.h"
 
 namespace mixcast::ingest::whip {
@@ -21,7 +22,7 @@ class Session {
   void advance(Instant now);
   [[nodiscard]] bool is_over() const { return has_failed_ || security_.is_closed(); }
   // Writes what it holds, and tells the publisher.
-  void finish(Instant now);
+  Farewell finish(Instant now);
 
  private:
   void answer_check(const Address& from, ByteView datagram, const Reply& reply);
