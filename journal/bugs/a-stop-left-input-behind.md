@@ -12,9 +12,9 @@ FFmpeg gives up its last pictures only when its input ends, and nothing ended it
 waits 200 ms at most for the rest. An End does so once the encoder is silent.
 
 **A wrong guess.** Reading for 1.3 s saved all 660 pictures once. In the next run the process was ended at 1.5 s with 609 on disk, and said nothing.
-That end is now logged.
+That end is now logged. With 1 s, two runs saved 628 and 646 pictures, and both said that the rest may be missing.
 
-**What remains.** A backlog that takes over 1 s to read is cut short, and logged, since a stop must end in 2 s.
+**What remains.** A backlog that takes over 1 s to read, or 1.5 s to write, is cut short, and logged, since a stop must end in 2 s.
 A crash loses the source that waits for its rungs: 250 ms and seven frames. Both need `mixcast-ingest` to write ahead to a file that the next start
 and the export adopt. That was not tried. No shorter wait can do, since the transcoder needs those frames.
 
