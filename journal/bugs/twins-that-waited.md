@@ -6,10 +6,11 @@
 
 **Fix.** A run that has waited over 0.5 s begins 0.8 s late, and keeps its numbers as far behind the clock (`roles/rival_guard.h`).
 
-**What is left.** Two that start within a moment of each other, while a tracker answers, can still share a few numbers. To hold up every start would mend that, but would put 0.8 s on every restart's
-pause. And no fix is possible for two that reach no tracker in common. Give two servers `--partner`.
+**Two that had not waited** could still share a few numbers, if they began within milliseconds. Holding up every start by 0.8 s was not chosen. A number is instead free once a tracker has answered an announcement that left 150 ms after its time. That puts 0.25 s on each start that has a tracker on another host.
 
-**Test.** `Twins.ThatHaveWaited...`, `RivalGuard.*`, and `KnownIssue.TwoLoneOrigins...`.
+**What is left.** No fix is possible for two that reach no tracker in common. Give two servers `--partner`.
+
+**Test.** `Twins.ThatHaveWaited...` and `RivalGuard.*`.
 
 **Found by** an independent tester.
 

@@ -2,17 +2,18 @@
 
 #include <gtest/gtest.h>
 
-#include "tests/support/known_issue.h"
-
 namespace mixcast {
 namespace {
 
 constexpr Instant kStart{1h};
 
-TEST(RivalGuard, ARunThatBeginsAtOnceIsNotHeldUp) {
+TEST(RivalGuard, ARunThatBeginsAtOnceIsHeldUpOnlyUntilItWouldHaveHeardOfARival) {
   RivalGuard guard;
   guard.advance(kStart, true);
   guard.advance(kStart + 300ms, false);
+  guard.note_answered(kStart + 300ms);
+  EXPECT_EQ(guard.put_off(kStart + 300ms), kStart + 300ms + RivalGuard::kNews);
+  guard.note_answered(kStart + 550ms);
   EXPECT_EQ(guard.put_off(kStart + 300ms), kStart + 300ms);
 }
 
@@ -23,14 +24,6 @@ TEST(RivalGuard, OneThatHadToWaitStaysBehindTheClockAlsoWithNumbersFromBeforeIts
   EXPECT_EQ(guard.put_off(kStart + 8s), kStart + 10s + RivalGuard::kNews);
   EXPECT_EQ(guard.put_off(kStart + 12s), kStart + 12s + RivalGuard::kNews);
   EXPECT_EQ(guard.put_off(kNever), kNever);
-}
-
-// Another may have begun in the same millisecond.
-TEST(KnownIssue, TwoLoneOriginsThatBeginAtOnceDoNotWaitToHearOfEachOther) {
-  RivalGuard guard;
-  guard.advance(kStart, true);
-  guard.advance(kStart + 20ms, false);
-  known_issue([&] { EXPECT_GT(guard.put_off(kStart + 20ms), kStart + 20ms); });
 }
 
 }  // namespace

@@ -56,6 +56,14 @@ void Copier::handle(Instant now, const WasNoted& noted) {
   unstored_ends_.erase(noted.note);
 }
 
+std::size_t Copier::damaged() const {
+  Numbers lost = withdrawn_;
+  lost -= shelf_.held();
+  lost += refused_;
+  lost -= shelf_.notes().pruned;
+  return cardinality(lost);
+}
+
 void Copier::note_end(SegmentId last, EventTime time, EventId event) {
   if (last == 0) return;
   if (time != EventTime{}) return note_term(end_note(last, time, event));

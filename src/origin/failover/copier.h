@@ -52,9 +52,7 @@ class Copier {
   // Whether a partner, when last heard, had segments that have not come.
   [[nodiscard]] bool lacks_any() const;
   // How many stored segments a read has missed, that no partner has replaced yet.
-  [[nodiscard]] std::size_t damaged() const {
-    return cardinality((withdrawn_ - shelf_.held()) + (refused_ - shelf_.notes().pruned));
-  }
+  [[nodiscard]] std::size_t damaged() const;
   [[nodiscard]] Numbers lacking_from(std::size_t partner) const {
     return sources_[partner].offered - shelf_.taken();
   }

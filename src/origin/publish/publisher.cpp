@@ -38,7 +38,9 @@ void Publisher::preview(Instant now, const Cut& cut) {
 }
 
 void Publisher::advance(Instant now) {
-  if (config_.may_have_rival) rival_guard_.advance(now, origin_->next_number_at() == kNever);
+  rival_guard_.note_answered(
+      origin_->announcer().tracker_reached(config_.origin.event.own_tracker.value_or(Address{})));
+  rival_guard_.advance(now, origin_->next_number_at() == kNever);
   if (!ended_ && origin_->next_number_at() != kNever &&
       is_at_end_of_range(origin_->last_number(), origin_->announcer().term()))
     origin_->leap(now);
@@ -78,7 +80,8 @@ Instant Publisher::next_segment_at(Instant now) const {
 
 Instant Publisher::next_numbering(Instant now) const {
   if (ended_ || storing_bytes_ >= kMostStoringBytes) return kNever;
-  return std::max(rival_guard_.put_off(origin_->next_number_at()), next_segment_at(now));
+  const Instant allowed = origin_->next_number_at();
+  return std::max(config_.may_have_rival ? rival_guard_.put_off(allowed) : allowed, next_segment_at(now));
 }
 
 std::optional<Segment> Publisher::poll_numbered(Instant now) {
