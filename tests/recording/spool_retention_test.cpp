@@ -5,6 +5,7 @@
 #include "origin/archive/freed_room.h"
 #include "origin/archive/kept/redundancy.h"
 #include "tests/recording/kept.h"
+#include "tests/support/known_issue.h"
 
 namespace mixcast::testing {
 namespace {
@@ -98,6 +99,22 @@ TEST_F(Spool, AStandbyKeepsItsInputForAsLongAsTheSegmentsOfThatTime) {
   }
   EXPECT_FALSE(read_notes(folder)->pruned.empty());
   EXPECT_GT(first_in_chunk(files().front()), 1);
+}
+
+TEST_F(Spool, AStandbysVersionOfTheSameVideoDoesNotCount) {
+  constexpr std::uint64_t kAllowed = 1'000'000;
+  show = film({}, 2000);
+  start(false, {.keep_bytes = kAllowed});
+  for (int from = 0; from < 1900; from += kGop) {
+    store(from, from + kGop);
+    read(show, from, from + kGop);
+    sweep();
+  }
+  ASSERT_TRUE(prune_archive(folder, kAllowed, Zeros::kLeaveOut));
+  std::uint64_t spooled = 0;
+  for (const Path& file : files()) spooled += size_of(file);
+  EXPECT_LT(spooled, kAllowed * 3 / 2);
+  known_issue([&] { EXPECT_LT(spooled + archive_bytes(folder), kAllowed * 3 / 2); });
 }
 
 TEST_F(Spool, WhatTwoServersHaveKeptOfOneTimeCountsOnce) {
