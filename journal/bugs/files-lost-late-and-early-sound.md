@@ -13,6 +13,7 @@
 | MPEG-TS whose PMT changes AAC to AC-3 | It was mute from there, and the export failed. | FFmpeg copies the new frames under the old codec. | The file is refused before it airs, with the PID and the place. |
 
 **A wrong guess.** ffprobe's list of packets was to reveal unknown tracks. It leaves out those that its probe has not seen.
+The first refusal also counted programs that `--program` leaves out, as a review of the fix found.
 
 **Test.** `product.files_as_shown`.
 

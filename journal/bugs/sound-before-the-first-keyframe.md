@@ -6,14 +6,15 @@
 
 **Cause.** The cutter dropped all that came before the last PAT ahead of the first keyframe.
 
-**Fix.** `LeadIn` keeps up to 0.7 s of sound, from a PAT on, if no video lies between it and the keyframe. It opens the first
-segment, so the published bytes are still a run of the input. All earlier sound and pictures are counted and logged.
+**Fix.** `LeadIn` counts that sound and those pictures, and the loss is logged. Up to 50 ms of sound alone passes for AAC's priming.
+A file gets black frames from a head start of 0.25 s on, and so keeps its sound.
 
-**What remains.** Longer sound, and sound among pictures that cannot be decoded, is logged but not stored. Two ways to keep it were
-rejected without a trial. Moving it behind the keyframe breaks "what is published is the input". Segments of sound alone break
-"playback starts with a keyframe", on which events, excerpts and HLS chunks rest.
+**What failed.** The first segment took up to 0.7 s of earlier sound, which then reached the export. But the check of the promises rightly objected:
+a keyframe's segment begins with the tables just before it.
 
-**Test.** `Cutting.SoundJustBeforeTheFirstKeyframeOpensItsSegment`, `Cutting.WhatTheFirstSegmentCannotTakeIsCounted`, which has the
-expected failure, and `Ingesting.WhatCameBeforeTheFirstKeyframeIsNamedOnce`.
+**What remains.** A live input's early sound is logged but not stored. Moving it behind the keyframe breaks "what is published is the input".
+It could be stored unpublished, if events, excerpts and exports did not all begin at a keyframe.
+
+**Test.** `Cutting.WhatComesBeforeTheFirstKeyframeIsCounted`, which has the expected failure, and `Ingesting.WhatCameBeforeTheFirstKeyframeIsNamedOnce`.
 
 **Cost.** A server that joins a running stream logs one more line.

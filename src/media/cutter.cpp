@@ -30,7 +30,6 @@ void Cutter::handle_packet(Instant now, Instant born, const TsPacket& packet) {
   last_input_ = now;
   const PacketReading& reading = reader_.add(packet);
   if (reading.tables_changed) {
-    lead_in_.drop();
     video_pids_.clear();
     keyframe_pid_.reset();
     for (const ElementaryStream& video : reader_.tables().videos()) video_pids_.insert(video.pid);
@@ -140,10 +139,6 @@ void Cutter::add_tables(Instant born, const TsPacket& packet) {
 
 void Cutter::begin_keyframe() {
   cut();
-  if (!saw_keyframe_) {
-    const Bytes sound = lead_in_.finish(last_input_, kMaxTablesBytes - tables_.media.size());
-    tables_.media.insert(tables_.media.begin(), sound.begin(), sound.end());
-  }
   // Input that began between the tables and their keyframe gives a player nothing to start from.
   open_.keyframe = saw_keyframe_ || !tables_.media.empty();
   saw_keyframe_ = true;
@@ -164,7 +159,7 @@ void Cutter::release_tables() {
 
 void Cutter::append(Instant born, ByteView packets) {
   if (packets.empty()) return;
-  if (!saw_keyframe_) return lead_in_.add(last_input_, packets);
+  if (!saw_keyframe_) return lead_in_.add(packets);
   if (open_.media.size() + packets.size() > kMaxSegmentBytes) cut();
   if (open_.media.empty()) open_.born = born;
   open_.media.insert(open_.media.end(), packets.begin(), packets.end());

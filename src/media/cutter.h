@@ -10,7 +10,7 @@
 
 namespace mixcast {
 
-// Cuts TS packets into segments, from the first keyframe and its LeadIn on, and leaves none out.
+// Cuts TS packets into segments, from the first keyframe on, and leaves none out.
 //
 // A segment ages while it waits here, so it is cut as soon as the input goes quiet: an encoder writes a frame
 // at a time, and a segment is then one frame. Each segment also costs a signature, a sync and a manifest, so

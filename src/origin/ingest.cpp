@@ -23,6 +23,7 @@ constexpr Duration kRefill = 200ms;  // For what waits behind the pipe, on a bus
 constexpr Duration kPause = 200ms;
 constexpr Duration kWaking = 400ms;  // For the writer to find what has come in a pause.
 constexpr Duration kSlowWaking = 1s;
+constexpr Duration kPriming = 50ms;  // The silence with which an encoder of AAC begins.
 constexpr Duration kLongestHalt = 10s;
 constexpr Duration kLongestWaitForKeyframe = 2s;
 
@@ -173,7 +174,8 @@ void Ingest::finish(Instant now) {
 }
 
 void Ingest::collect_cuts() {
-  if (cutter_.saw_keyframe() && !std::exchange(has_begun_, true) && cutter_.left_out() != LeadIn::Loss{}) {
+  if (cutter_.saw_keyframe() && !std::exchange(has_begun_, true) &&
+      (cutter_.left_out().sound > kPriming || cutter_.left_out().pictures > 0)) {
     warnings_.push_back(
         fmt::format("left out {:.2f} s of audio and {} pictures that came before the input's first keyframe",
                     to_seconds(cutter_.left_out().sound), cutter_.left_out().pictures));

@@ -99,24 +99,13 @@ Bytes timed_sound(int counter) {
   return join({tables(), bytes});
 }
 
-TEST_F(Cutting, SoundJustBeforeTheFirstKeyframeOpensItsSegment) {
-  for (int i = 0; i < 4; ++i) write(timed_sound(i), 128ms);
-  write(keyframe(5));
-
-  EXPECT_THAT(
-      segments,
-      ElementsAre(join({timed_sound(0), timed_sound(1), timed_sound(2), timed_sound(3), keyframe(5)})));
-  EXPECT_THAT(keyframes, ElementsAre(true));
-  EXPECT_EQ(cutter.left_out(), LeadIn::Loss{});
-}
-
-TEST_F(Cutting, WhatTheFirstSegmentCannotTakeIsCounted) {
+TEST_F(Cutting, WhatComesBeforeTheFirstKeyframeIsCounted) {
   write(join({tables(), frame(1)}));
   for (int i = 0; i < 20; ++i) write(timed_sound(i), 1ms);
   write(keyframe(5));
 
-  EXPECT_EQ(all.size(), 5 * timed_sound(0).size() + keyframe(5).size());
-  EXPECT_EQ(cutter.left_out().sound, 15 * 128ms);
+  EXPECT_EQ(all, keyframe(5));
+  EXPECT_EQ(cutter.left_out().sound, 20 * 128ms);
   EXPECT_EQ(cutter.left_out().pictures, 1);
   known_issue([&] { EXPECT_EQ(cutter.left_out().sound, 0s); });
 }

@@ -138,7 +138,7 @@ test("audio that an FLV's header does not name is sent", () =>
     assert.equal((await frames(show, "sent.ts", "a")).length, 48);
   }));
 
-for (const [name, seconds] of [["show.ts", 3], ["show.mkv", 8]]) {
+for (const [name, seconds] of [["show.ts", 3], ["show.mkv", 8], ["show.mp4", 0.4]]) {
   test(`${name}, whose sound begins ${seconds} s before the picture, gets black pictures`, () =>
     Show.of(async (show) => {
       await succeeds(show.ffmpeg(`-itsoffset ${seconds} ${PICTURES} ${TONE} -t ${seconds + 1} ${CODECS} -fps_mode passthrough ${name}`));
@@ -169,6 +169,14 @@ test("a file whose track changes its codec is refused before it airs", () =>
     const said = await succeeds(show.run("sh", ["-c", `! ${MIXCAST}-ingest file show.ts 2>&1 >sent.ts`]));
     assert.match(said, /PID 257 changes from AAC to AC-3/);
     assert.equal(readFileSync(join(show.folder, "sent.ts")).length, 0);
+  }));
+
+test("a change of codec in a program that is left out does no harm", () =>
+  Show.of(async (show) => {
+    const part = `${PICTURES} ${TONE} -t 1 -map 0 -map 1 -map 0 -map 1 ${CODECS} -program st=0:st=1 -program st=2:st=3`;
+    await joinParts(show, "ts", part, `${part} -c:a:1 ac3 -tables_version 1 -output_ts_offset 1.12`);
+    await succeeds(show.run("sh", ["-c", `${MIXCAST}-ingest program 1 file show.ts >sent.ts`]));
+    assert.equal((await frames(show, "sent.ts", "v")).length, 50);
   }));
 
 for (const complaint of ["file:show.ts: Input/output error", "[in#0/mpegts @ 0x1] Error during demuxing: Input/output error"]) {

@@ -77,7 +77,7 @@ Result<> play_file(const std::string& path, Stage& stage) {
   std::once_flag once;
   const auto tell_once = [&] { std::call_once(once, tell_ready); };
   // The survey of a large file takes longer than a start may.
-  const auto selection = select_tracks(path, tell_once);
+  const auto selection = select_tracks(path, stage.plan().programs, tell_once);
   if (!selection) return fail("{}", selection.error());
   const TrackSelection& tracks = *selection;
   const std::string input = "file:" + path;

@@ -144,7 +144,10 @@ bool loses_shape(const std::string& url, const Track& video) {
 }
 
 // FFmpeg would pass the new codec's frames on as the old one's.
-std::optional<std::string> find_codec_change(const std::string& path) {
+std::optional<std::string> find_codec_change(const std::string& path, const std::vector<int>& programs) {
+  const auto airs = [&](const ProgramMap& each) {
+    return programs.empty() || std::ranges::count(programs, each.number) > 0;
+  };
   std::ifstream file{path, std::ios::binary};
   TsFramer framer{TsFramer::Medium::kNetwork};
   ProgramTables tables;
@@ -154,8 +157,9 @@ std::optional<std::string> find_codec_change(const std::string& path) {
     framer.feed({}, ByteView{block}.first(file.gcount()));
     while (const auto framed = framer.poll_packet()) {
       if (!tables.observe(framed->packet)) continue;
-      for (const ElementaryStream& track :
-           tables.programs() | std::views::transform(&ProgramMap::streams) | std::views::join) {
+      for (const ElementaryStream& track : tables.programs() | std::views::filter(airs) |
+                                               std::views::transform(&ProgramMap::streams) |
+                                               std::views::join) {
         if (track.kind() == ElementaryStream::Kind::kOther) continue;
         const std::string& first = codecs.try_emplace(track.pid, track.codec()).first->second;
         if (first != track.codec())
@@ -185,14 +189,15 @@ void add_tracks(const Json& streams, const PacketsByTrack& packets, FileSurvey& 
 
 }  // namespace
 
-FileSurvey survey_file(const std::string& path, const std::function<void()>& before_long_read) {
+FileSurvey survey_file(const std::string& path, const std::vector<int>& programs,
+                       const std::function<void()>& before_long_read) {
   const std::string url = "file:" + path;
   Json file = read_headers(url, "");
   const std::string format = file.value("/format/format_name"_json_pointer, "");
   FileSurvey survey{.lacks_pts = format == "avi", .is_mpeg = format == "mpegts" || format == "mpeg"};
   if (file["streams"].empty()) return survey;
   before_long_read();
-  if (format == "mpegts") survey.codec_change = find_codec_change(path);
+  if (format == "mpegts") survey.codec_change = find_codec_change(path, programs);
   // Only these can have tracks that their beginning does not name.
   Json whole = survey.is_mpeg || format == "flv" ? read_headers(url, kDeepProbe) : file;
   if (whole["streams"].size() > file["streams"].size() ||

@@ -38,6 +38,7 @@ struct FileSurvey {
   std::string input_options;                // FFmpeg needs them to find the same tracks.
 };
 
-[[nodiscard]] FileSurvey survey_file(const std::string& path, const std::function<void()>& before_long_read);
+[[nodiscard]] FileSurvey survey_file(const std::string& path, const std::vector<int>& programs,
+                                     const std::function<void()>& before_long_read);
 
 }  // namespace mixcast::ingest

@@ -15,8 +15,8 @@ using Track = FileSurvey::Track;
 
 constexpr const char* kWhatIsSent =
     "only its first video and its audio are sent. Cues and subtitles pass by SRT, UDP or stdin";
-constexpr int kMostPrimingFrames = 4;     // Every MP4 hides a few frames of audio, which are silent.
-constexpr double kUsualHeadStartS = 0.5;  // The first keyframe's segment takes so much sound.
+constexpr int kMostPrimingFrames = 4;      // Every MP4 hides a few frames of audio, which are silent.
+constexpr double kUsualHeadStartS = 0.25;  // Priming and B-frames explain so much.
 constexpr double kMuxDelayS = 1;  // Where one of MPEG's streams was cut, the video is up to so far ahead.
 
 class Selector {
@@ -138,14 +138,15 @@ class Selector {
 
 }  // namespace
 
-Result<TrackSelection> select_tracks(const std::string& path, const std::function<void()>& before_long_read) {
+Result<TrackSelection> select_tracks(const std::string& path, const std::vector<int>& programs,
+                                     const std::function<void()>& before_long_read) {
   const Words as_they_come = split("-map 0:v:0? -map 0:a? -c copy");
   // A pipe cannot be read twice.
   if (std::error_code ignored; std::filesystem::is_other(path, ignored)) {
     return TrackSelection{.output_options = as_they_come,
                           .news = {fmt::format("a pipe's tracks cannot be listed: {}", kWhatIsSent)}};
   }
-  const FileSurvey file = survey_file(path, before_long_read);
+  const FileSurvey file = survey_file(path, programs, before_long_read);
   if (file.tracks.empty()) return TrackSelection{.output_options = as_they_come};
   if (file.codec_change)
     return fail("the file's {}. Split it there, and convert the parts to one codec", *file.codec_change);

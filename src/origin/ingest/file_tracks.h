@@ -14,8 +14,9 @@ struct TrackSelection {
 
 // All of a file's programs, or else its first video, and all its audio. A track is converted unless its
 // packets play the same in MPEG-TS. It calls `before_long_read` if it may read the whole file to tell.
-// It refuses a file in which a track changes its codec.
+// It refuses a file in which a track of those `programs`, or of any without them, changes its codec.
 [[nodiscard]] Result<TrackSelection> select_tracks(
-    const std::string& path, const std::function<void()>& before_long_read = [] {});
+    const std::string& path, const std::vector<int>& programs = {},
+    const std::function<void()>& before_long_read = [] {});
 
 }  // namespace mixcast::ingest
