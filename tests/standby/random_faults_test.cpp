@@ -157,6 +157,11 @@ TEST(Failover, AnEndInTheMiddleOfHarshFaultsBreaksNoPromise) {
         << "mixcast-lab failover --ends --count 1 --seed " << seed;
 }
 
+// etcd is rolled back after a server has died in several terms without storing a segment.
+TEST(Failover, ATermThatADiskNotesAsReplacedIsNotWonAgain) {
+  EXPECT_THAT(run_schedule(310003093)->checkers.violations(), IsEmpty());
+}
+
 // No tracker or viewer has ever heard of that segment.
 TEST(KnownIssue, SchedulesThatLoseEveryDiskOfASegmentAndEtcdCanExportWithoutIt) {
   known_issue([] { EXPECT_FALSE(any_breaks({35001264, 35001711}, Promise::kExportProved)); });

@@ -82,7 +82,8 @@ void Election::observe(const View& view) {
   const auto& [now, registrar, partners, fitness, own] = view;
   if (now - std::exchange(advanced_, now) > kSilence / 2) detector_.thaw(thawed_ = now);
 
-  Term highest = std::max({state_.highest_term, registrar.record().term, fitness.highest_term});
+  Term highest =
+      std::max({state_.highest_term, registrar.record().term, fitness.highest_term, fitness.replaced_term});
   for (const Partner& each : partners) highest = std::max(highest, each.state.highest_term);
   dated_term_ = std::max({dated_term_, registrar.record().term, state_.term});
   for (const Partner& each : partners)

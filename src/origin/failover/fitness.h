@@ -30,8 +30,9 @@ struct Fitness {
   // From its origin.
   bool has_clock = false;
   std::optional<EventTime> clock;
-  Term highest_term = 0;                // That its disk or the trackers know of.
-  SegmentId witnessed = 0;              // As in Completeness.
+  Term highest_term = 0;    // That its disk or the trackers know of.
+  Term replaced_term = 0;   // The highest that its disk notes as replaced, though etcd may have forgotten it.
+  SegmentId witnessed = 0;  // As in Completeness.
   Instant reached_audience = kLongAgo;  // When a packet last left that a viewer or a tracker answered.
   Instant reached_viewers = kLongAgo;   // The same, but trackers do not count.
   bool lost_viewers = false;

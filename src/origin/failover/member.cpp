@@ -1,5 +1,7 @@
 #include "origin/failover/member.h"
 
+#include <ranges>
+
 #include "media/skew.h"
 #include "origin/archive/catalog.h"
 
@@ -91,6 +93,10 @@ Fitness Member::complete(Instant now, Fitness fitness) const {
                         (copier_.has_unstored_notes() && !copier_.awaits_note(now));
   fitness.noted_term = is_noted ? next : 0;
   fitness.highest_term = std::max(fitness.highest_term, shelf.stored_term());
+  for (const Note& note : shelf.notes().of_terms | std::views::reverse) {
+    if (note.term <= std::max(fitness.highest_term, fitness.replaced_term)) break;
+    if (note.kind == NoteKind::kOpen) fitness.replaced_term = note.term;
+  }
   return fitness;
 }
 
