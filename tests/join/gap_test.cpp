@@ -36,13 +36,19 @@ Bytes without(ByteView stream, int from, int to) {
   return rest;
 }
 
-TEST(GapJoin, EveryTrackHasAllThatEitherInputGot) {
-  const Bytes show = ladder("-t 10");
+// By that count.
+std::vector<int> keyframes_of(ByteView stream) {
   std::vector<int> keyframes;
-  for (int count = 0; const TsPacket packet : ts_packets(show)) {
+  for (int count = 0; const TsPacket packet : ts_packets(stream)) {
     count += packet.pes_stream() ? 1 : 0;
     if (packet.pid() == kVideoPid && packet.random_access()) keyframes.push_back(count);
   }
+  return keyframes;
+}
+
+TEST(GapJoin, EveryTrackHasAllThatEitherInputGot) {
+  const Bytes show = ladder("-t 10");
+  const std::vector<int> keyframes = keyframes_of(show);
   Random random{1};
   for (int round = 0; round < setting("ROUNDS", 150); ++round) {
     const auto near = [&](int count) {
@@ -83,6 +89,28 @@ TEST(GapJoin, TheSoundIsWholeWhereverTheInputsResume) {
     const auto got = units_by_pid(result.stream)[kSoundPid];
     const auto sent =
         units_by_pid(without(show, std::max(gaps[0], gaps[2]), std::min(gaps[1], gaps[3])))[kSoundPid];
+    EXPECT_TRUE(got == sent) << got.size() << " of " << sent.size();
+  }
+}
+
+// The standby's line is down first. The primary's fails before that is back, and stays down for long.
+TEST(GapJoin, SoundFromBehindALongGapKeepsItsPlace) {
+  const Bytes show = ladder("-t 24");
+  const std::vector<int> keyframes = keyframes_of(show);
+  Random random{static_cast<std::uint64_t>(setting("SEED", 1))};
+  for (int round = 0; round < setting("ROUNDS", 60); ++round) {
+    const auto before = [&](int first, int count) {
+      return keyframes[first + random.below(count)] - static_cast<int>(random.below(3));
+    };
+    const std::array gaps{before(8, 1) - 20, before(12, 7), before(3, 5) - 30, before(9, 3)};
+    Servers servers;
+    servers.act(cuts_of(without(show, gaps[0], gaps[1])));
+    servers.stand_by(cuts_of(without(show, gaps[2], gaps[3])));
+    const Servers::Export result = servers.exported(joiner::Stamps::kContinued);
+    SCOPED_TRACE(::testing::PrintToString(gaps));
+    EXPECT_FALSE(result.fails);
+    const auto got = units_by_pid(result.stream)[kSoundPid];
+    const auto sent = units_by_pid(without(show, gaps[0], gaps[3]))[kSoundPid];
     EXPECT_TRUE(got == sent) << got.size() << " of " << sent.size();
   }
 }

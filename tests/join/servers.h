@@ -61,6 +61,21 @@ class Servers {
     for (Segment& cut : spares_.back()) cut.previous = 0;
   }
 
+  // As on a new disk that has not been filled yet.
+  void lack_start_of_spares(std::size_t kept) {
+    for (auto& spare : spares_)
+      spare.erase(spare.begin(),
+                  spare.end() - std::min(std::ssize(spare), static_cast<std::ptrdiff_t>(kept)));
+    for (auto& spare : spares_) {
+      for (Segment& cut : spare) cut.previous = 0;
+    }
+    std::erase_if(spares_, [](const auto& spare) { return spare.empty(); });
+  }
+  void lack_segments(std::size_t first_segment, std::size_t count) {
+    const auto first = published_.begin() + static_cast<std::ptrdiff_t>(first_segment);
+    published_.erase(first, first + static_cast<std::ptrdiff_t>(count));
+  }
+
   [[nodiscard]] const std::vector<Segment>& published() const { return published_; }
 
   [[nodiscard]] Export exported(joiner::Stamps stamps = joiner::Stamps::kAsRead) const {

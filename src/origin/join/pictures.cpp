@@ -159,6 +159,7 @@ void PictureIndex::add_packet(const TsPacket& packet, Duration born) {
   excuse_restart(packet);
   for (const AccessUnit& unit : reading.begun) begin_picture(unit, born);
   for (const AccessUnit& unit : reading.finished) finish(pictures_, unit);
+  if (!packet.payload().empty()) resumed_.reset();
   if (begins_connection(packet) && !reading.begun.empty()) pictures_.back().reconnects = true;
   if (packet.random_access()) {
     note_keyframe(packet, reading);
@@ -205,6 +206,10 @@ void PictureIndex::add_other(const TsPacket& packet, const PacketReading& readin
     const bool is_first = !std::exchange(pictures_.back().lost_packets, true);
     loss_may_be_restart_ = (is_first || loss_may_be_restart_) && counts_from_zero;
   }
+  if (const auto dts = packet.dts(); dts && reading.kind != ElementaryStream::Kind::kOther) {
+    if (std::abs(ticks_between(std::exchange(track.dts, dts).value_or(*dts), *dts)) > kLongestFrame)
+      resumed_ = resumed_.value_or(reading.index * kPacket);
+  }
   if (packet.starts_unit()) track.position = reading.index * kPacket;
   if (reading.kind != ElementaryStream::Kind::kAudio || pictures_.empty()) return;
   if (Picture& picture = pictures_.back(); picture.audio == 0 && packet.pes_stream()) {
@@ -225,12 +230,13 @@ void PictureIndex::add_other(const TsPacket& packet, const PacketReading& readin
 // A stream can be cut only where a PES packet begins, so pictures that share one count as one.
 void PictureIndex::begin_picture(const AccessUnit& unit, Duration born) {
   const std::int64_t position = unit.pes_packet() * kPacket;
-  const std::int64_t begin = std::min(pes_lead_, position);
+  std::int64_t begin = std::min(pes_lead_, position);
   std::int64_t dts = unit.dts;
   if (!pictures_.empty()) {
     Picture& last = pictures_.back();
     dts = last.dts + ticks_between(last.dts, dts);
     if ((dts == last.dts && !realigned_) || position <= last.video_begin) return;
+    if (resumed_ && std::abs(dts - last.dts) > kLongestFrame) begin = std::min(begin, *resumed_);
     last.end = begin;
   }
   pictures_.push_back({dts, born, begin, position, INT64_MAX});

@@ -22,8 +22,9 @@ constexpr bool is_audio_loss(std::int64_t missing) {
 
 constexpr Duration duration_of(std::int64_t ticks) { return ticks * 1000 / kTsTicksPerSecond * 1ms; }
 
-// One picture in a stream, with the tables before it and the audio after it. Positions count the stream's
-// bytes. The digests leave out what muxers add, and are 0 if they are not known.
+// One picture in a stream, with the tables before it and the audio after it. After a gap, the audio before it
+// is its own too. Positions count the stream's bytes. The digests leave out what muxers add, and are 0 if
+// they are not known.
 struct Picture {
   std::int64_t dts = 0;  // In ticks of 90 kHz. It does not wrap.
   Duration born{};       // Since the epoch of the caller's clock.
@@ -72,7 +73,8 @@ class PictureIndex {
 
  private:
   struct OtherTrack {
-    std::int64_t position = 0;  // Of its latest PES packet.
+    std::int64_t position = 0;        // Of its latest PES packet.
+    std::optional<std::int64_t> dts;  // Of that.
     PesLosses losses;
     bool restarts = false;  // Another encoder has begun since.
     bool restarts_at_zero =
@@ -105,6 +107,7 @@ class PictureIndex {
   std::pair<int, int> counters_{-1, -1};  // The PAT's and its own, at the last video packet.
   bool realigned_ = false;                // From the next picture on.
   std::optional<std::int64_t> tables_;    // Where the first PAT since the last video packet is.
+  std::optional<std::int64_t> resumed_;   // Likewise for the first PES packet of another track after a leap.
   std::int64_t pes_lead_ = 0;             // Where the latest PES packet of video begins, with its tables.
 };
 
