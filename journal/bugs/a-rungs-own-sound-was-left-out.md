@@ -6,8 +6,10 @@
 
 **Cause.** Tracks of one language counted as copies, and the first program's always won.
 
-**Fix.** Two tracks of one program are never copies, for viewers too. The export surveys every copy, and takes the most complete, or else the named rung's own. It fails if that lacks a second that another has.
+**Fix.** Two tracks of one program are never copies, for viewers too. Copies that agree in every shared frame are merged, at the cost of one more reading. Of others, a rung takes its own.
 
-**Tests.** `recording.OddEncoders.TwoSounds…` and `ARungHasItsOwnCopy…`.
+**Tests.** `recording.OddEncoders.TwoSounds…`, `ARungKeepsItsOwnSound…` and `EqualCopies…`.
+
+**Wrong guess.** The first fix took the most complete copy without comparing bytes. A review showed that one pause then gave a file another program's sound throughout.
 
 **Still open.** Live viewers of every rung play the first program's copy, and lose their sound with it.

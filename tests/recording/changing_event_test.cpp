@@ -65,6 +65,7 @@ struct DrawnEvent {
   Frames highest;
   bool has_ladder = false;
   bool top_has_hole = false;
+  std::size_t late_opening = 0;
   std::map<std::string, std::size_t> late;  // By rung: the pictures that a connection had before it began.
 
   DrawnEvent(Random random, std::span<const Bytes> encoders) {
@@ -78,10 +79,11 @@ struct DrawnEvent {
       std::erase_if(rungs, [](const auto& track) { return !track.first.ends_with('p'); });
       std::ranges::copy(rungs.rbegin()->second, std::back_inserter(highest));
       has_ladder |= rungs.size() > 1;
-      top_has_hole |= rungs.rbegin()->second.size() < 75 && from > 0;
+      top_has_hole |= rungs.rbegin()->second.size() < 75;
       if (from > 0) continue;
       for (const auto& [name, pictures] : rungs) late[name] += 75 - pictures.size();
       late[""] += 75 - rungs.rbegin()->second.size();
+      if (connections.size() == 1) late_opening = late[""];
     }
   }
 };
@@ -100,6 +102,9 @@ void expect_rung(DrawnEvent& event, const std::string& rung) {
   for (const Bytes& picture : pictures) next += next != own.end() && *next == picture ? 1 : 0;
   EXPECT_TRUE(next == own.end());
   EXPECT_LE(pictures.size(), rung.empty() && event.top_has_hole ? moments : own.size());
+  if (rung.empty() && got.outcome->empty()) {
+    EXPECT_EQ(pictures.size(), moments - event.late_opening);
+  }
   Tracks tracks = frames_of(got.file);
   for (const char* language : {"eng", "fra", "spa"})
     EXPECT_TRUE(tracks[language] == event.sent[language]) << language;

@@ -6,9 +6,6 @@
 namespace mixcast::testing::encoders {
 namespace {
 
-using ::testing::ElementsAre;
-using ::testing::HasSubstr;
-
 // What FFprobe says of the video of a successful export to MP4.
 std::string probe_mp4(const Bytes& stream, const std::string& field) {
   const Scratch scratch;
@@ -79,21 +76,28 @@ TEST(OddEncoders, TwoSoundsOfOneProgramAreNoCopies) {
   EXPECT_TRUE(sounds_of(got.file, kSoundPid) == sounds_of(ladder, kVideoPid + 2));
 }
 
-TEST(OddEncoders, ARungHasItsOwnCopyOfTheSoundUnlessAnotherIsMoreComplete) {
-  const Bytes ladder = two_rungs_and_two_sounds("-program st=0:st=2 -program st=1:st=3");
-  const std::vector<Frames> sounds = sounds_of(ladder, kVideoPid + 2);
-  const auto expect_sound = [&](const Bytes& stream, const std::string& rung, int which) {
-    const Exported got{event_of({stream}), {.rung = rung}};
+TEST(OddEncoders, ARungKeepsItsOwnSoundThoughAnotherProgramsHasNoPause) {
+  const Bytes whole = two_rungs_and_two_sounds("-program st=0:st=2 -program st=1:st=3");
+  for (const int which : {0, 1}) {
+    const Bytes ladder = without(whole, kVideoPid + 2 + which, 30, 100);
+    const Exported got{event_of({ladder}), {.rung = which == 0 ? "" : "r1"}};
     EXPECT_EQ(got.outcome, Omissions{});
-    EXPECT_TRUE(sounds_of(got.file, kSoundPid) == std::vector<Frames>{sounds[which]}) << rung;
-  };
-  expect_sound(ladder, "", 0);
-  expect_sound(ladder, "r1", 1);
-  const Bytes first_stops = without(ladder, kVideoPid + 2, 70, INT32_MAX);
-  expect_sound(first_stops, "", 1);
-  expect_sound(without(ladder, kVideoPid + 3, 70, INT32_MAX), "r1", 0);
-  EXPECT_THAT(Exported{event_of({without(first_stops, kVideoPid + 3, 0, 60)})}.outcome.value(),
-              ElementsAre(HasSubstr("that another program has")));
+    EXPECT_TRUE(sounds_of(got.file, kSoundPid) ==
+                std::vector<Frames>{sounds_of(ladder, kVideoPid + 2)[which]});
+  }
+}
+
+TEST(OddEncoders, EqualCopiesOfTheSoundFillEachOthersGaps) {
+  const Bytes whole = filter(
+      "ffmpeg -v error -i - -map 0:v -map 0:a -map 0:a -c copy -pes_payload_size 0 "
+      "-program st=0:st=2 -program st=1:st=3 -f mpegts -",
+      encoder({96, 48}, {"eng"}, "-b:a 96k"));
+  const Bytes ladder = without(without(whole, kVideoPid + 2, 70, INT32_MAX), kVideoPid + 3, 10, 40);
+  for (const char* rung : {"", "r1"}) {
+    const Exported got{event_of({ladder}), {.rung = rung}};
+    EXPECT_EQ(got.outcome, Omissions{});
+    EXPECT_TRUE(sounds_of(got.file, kSoundPid) == sounds_of(whole, kVideoPid + 3)) << rung;
+  }
 }
 
 }  // namespace

@@ -100,18 +100,18 @@ std::vector<Reel::Lack> Reel::lacks() const {
         !at_edge ? kFewFrames : std::max(frame, lineup.is_transcoded ? kTranscodersStart : kFewFrames);
     const Duration delay = late_start(own, next, shown, steps[next]);
     const bool is_hole = length - delay > allowed || delay > std::max(allowed, kTranscodersStart);
-    lacks.push_back({shown[0].group->born, length, is_hole, shown.front().time, shown.back().time});
+    lacks.push_back({shown[0].group->born, length, is_hole});
   }
   return lacks;
 }
 
 void Reel::add_stand_ins(std::size_t place, Where where) {
-  std::vector<Lack> holes = lacks();
-  std::erase_if(holes, [](const Lack& each) { return !each.is_hole; });
+  // A file declares the size of its first picture.
+  const std::vector<Lack> all = lacks();
+  const std::int64_t first = chosen_.empty() ? INT64_MIN : groups_[*chosen_.begin()].times.front();
+  const bool opens_with_own = where == Where::kBehindOpening && !all.empty() && !all.front().is_hole;
   const auto is_wanted = [&](const PictureGroup& group) {
-    return where == Where::kEverywhere || std::ranges::any_of(holes, [&](const Lack& hole) {
-             return hole.first <= group.times.back() && group.times.front() <= hole.last;
-           });
+    return !opens_with_own || group.times.front() >= first;
   };
   std::multimap<std::size_t, std::size_t> by_preference;
   for (std::size_t group = 0; group < groups_.size(); ++group) {

@@ -11,11 +11,9 @@ class Reel {
   struct Lack {
     EventTime from;
     Duration length{};
-    bool is_hole = false;    // It is more than a few frames, or than an encoder takes to start.
-    std::int64_t first = 0;  // Of the pictures that it lacks, on the timeline.
-    std::int64_t last = 0;
+    bool is_hole = false;  // It is more than a few frames, or than an encoder takes to start.
   };
-  enum class Where { kInHoles, kEverywhere };
+  enum class Where { kBehindOpening, kEverywhere };
 
   Reel(std::span<const PictureGroup> groups, const Lineups& lineups,
        const std::function<bool(const Lineups::Role&)>& is_own);

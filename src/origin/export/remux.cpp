@@ -1,7 +1,5 @@
 #include "origin/export/remux.h"
 
-#include <boost/icl/interval_set.hpp>
-
 #include "origin/export/excerpt.h"
 
 namespace mixcast {
@@ -10,32 +8,18 @@ namespace {
 // An MP4's edit list counts whole milliseconds.
 constexpr std::int64_t kShortestPicture = kTsTicksPerSecond / 500;
 
-using Times = boost::icl::interval_set<std::int64_t>;
-
-Times times_of_sound(const Splitter::Track& track) {
-  Times times;
-  for (const auto& [count, onset] : track.onsets)
-    times.add(Times::interval_type::right_open(onset.time, onset.time + onset.length));
-  return times;
-}
-
-// Two encoders do not begin and end with the same frame, so what is under a second does not count.
-Duration lack_of(const Times& own, const Times& all) {
-  std::int64_t ticks = 0;
-  for (const auto& lack : all - own) {
-    if (const std::int64_t length = lack.upper() - lack.lower(); length >= kTsTicksPerSecond) ticks += length;
-  }
-  return Duration{1s} * ticks / kTsTicksPerSecond;
-}
-
 }  // namespace
 
 Result<Remux> Remux::plan(StreamPlayer play, const Order& order) {
   Remux remux{std::move(play)};
-  if (auto read = remux.split(remux.survey_, [](Unit& /*unit*/) { return Result<>{}; }); !read)
-    return fail("{}", read.error());
+  const auto ignore = [](Unit& /*unit*/) { return Result<>{}; };
+  if (auto read = remux.split(remux.survey_, ignore); !read) return fail("{}", read.error());
   const Lineups lineups{remux.survey_.groups(), order.namer};
   if (lineups.all.empty()) return fail("there is no video to export");
+  if (auto merging = lineups.has_ladder() ? remux.survey_.merging_copies() : std::nullopt) {
+    remux.survey_ = std::move(*merging);
+    if (auto read = remux.split(remux.survey_, ignore); !read) return fail("{}", read.error());
+  }
   if (order.rung != kAudioRungName || !lineups.has_ladder()) {
     if (auto chosen = remux.choose_rungs(lineups, order); !chosen) return fail("{}", chosen.error());
     if (remux.tracks_.empty()) return fail("there is no video to export");
@@ -92,7 +76,7 @@ Result<> Remux::choose_rungs(const Lineups& lineups, const Order& order) {
     name_lacks(reel, course.name, !takes_all);
     if (reel.chosen().empty() && takes_all) continue;
     if (order.rung.empty())
-      reel.add_stand_ins(tracks_.size(), takes_all ? Reel::Where::kEverywhere : Reel::Where::kInHoles);
+      reel.add_stand_ins(tracks_.size(), takes_all ? Reel::Where::kEverywhere : Reel::Where::kBehindOpening);
     add_video(reel, course.name);
   }
   return {};
@@ -159,28 +143,22 @@ void Remux::name_other_videos(const Lineups& lineups) {
   }
 }
 
-// It is the most complete one, and among those the named rung's own.
-std::size_t Remux::choose_copy(std::size_t original, const Order& order) {
+// Among programs' tracks that differ, it is the one that came with most of the pictures.
+std::size_t Remux::choose_copy(std::size_t original) {
   const std::vector<Splitter::Track>& tracks = survey_.tracks();
   std::vector<std::size_t> copies;
-  Times all;
   for (std::size_t index = original; index < tracks.size(); ++index) {
-    if (tracks[index].original.value_or(index) != original) continue;
-    copies.push_back(index);
-    all += times_of_sound(tracks[index]);
+    if (tracks[index].original.value_or(index) == original) copies.push_back(index);
   }
-  std::optional<int> video;
-  if (!order.rung.empty() && !tracks_of_group_.empty()) {
-    const PictureGroup& group = survey_.groups()[tracks_of_group_.begin()->first];
-    video = group.tables->videos()[group.video].pid;
+  std::map<std::size_t, std::size_t> pictures;
+  for (const auto& [index, track] : tracks_of_group_) {
+    const PictureGroup& group = survey_.groups()[index];
+    const auto own = std::ranges::find_first_of(copies, group.own_sound);
+    if (track == 0) pictures[own != copies.end() ? *own : original] += group.times.size();
   }
-  const auto lack = [&](std::size_t index) { return lack_of(times_of_sound(tracks[index]), all); };
-  const std::size_t chosen = std::ranges::min(copies, {}, [&](std::size_t index) {
-    return std::tuple{lack(index), tracks[index].units == 0, !video || tracks[index].video_pid != video};
+  const std::size_t chosen = std::ranges::max(copies, {}, [&](std::size_t index) {
+    return std::pair{tracks[index].units > 0, pictures[index]};
   });
-  if (lack(chosen) > 0s)
-    holes_.push_back(fmt::format("the sound on PID {} lacks {:.2f} s that another program has",
-                                 tracks[chosen].stream.pid, to_seconds(lack(chosen))));
   for (const std::size_t index : copies) {
     if (index != chosen && tracks[index].units > 0)
       passed_over_.insert(fmt::format("another program's track on PID {}", tracks[index].stream.pid));
@@ -193,7 +171,7 @@ void Remux::choose_sound_and_data(const Lineups& lineups, const Order& order) {
     const Track track{survey_.tracks()[index], "", survey_.tracks()[index].units};
     if (track.original || (!track.of_main_program && !lineups.has_ladder())) continue;
     if (track.is_audio()) {
-      const std::size_t chosen = lineups.has_ladder() ? choose_copy(index, order) : index;
+      const std::size_t chosen = lineups.has_ladder() ? choose_copy(index) : index;
       const Splitter::Track& sound = survey_.tracks()[chosen];
       if (sound.units == 0) continue;
       tracks_of_surveyed_.emplace(chosen, tracks_.size());

@@ -52,7 +52,7 @@ class Remux {
   Result<> choose_rungs(const Lineups& lineups, const Order& order);
   void choose_cameras(const Lineups& lineups);
   void choose_sound_and_data(const Lineups& lineups, const Order& order);
-  [[nodiscard]] std::size_t choose_copy(std::size_t original, const Order& order);
+  [[nodiscard]] std::size_t choose_copy(std::size_t original);
   void add_video(const Reel& reel, const std::string& rung);
   void name_lacks(const Reel& reel, const std::string& rung, bool may_be_holes);
   void name_other_videos(const Lineups& lineups);

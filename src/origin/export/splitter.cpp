@@ -2,6 +2,8 @@
 
 #include <bitstream/mpeg/psi/pmt.h>
 
+#include <boost/container_hash/hash.hpp>
+
 #include "media/silence.h"
 #include "origin/export/excerpt.h"
 
@@ -51,7 +53,12 @@ struct SoundAndData {
     std::set<int> taken;
     for (const ElementaryStream& stream : program.streams)
       taken.insert(originals.contains(stream.pid) ? originals[stream.pid] : stream.pid);
-    for (const ElementaryStream& stream : program.streams) {
+    // Descriptors tell a language's main sound from its audio description.
+    std::vector<ElementaryStream> listed = program.streams;
+    std::ranges::stable_partition(listed, [&](const ElementaryStream& stream) {
+      return std::ranges::count(streams, stream.descriptors, &ElementaryStream::descriptors) > 0;
+    });
+    for (const ElementaryStream& stream : listed) {
       if (originals.contains(stream.pid) ||
           std::ranges::count(streams, stream.pid, &ElementaryStream::pid) > 0)
         continue;
@@ -80,6 +87,23 @@ std::string name_codec_change(const ElementaryStream& from, const ElementaryStre
 Splitter Splitter::again() const {
   Splitter splitter;
   splitter.known_delays_ = timeline_.delays();
+  splitter.merged_ = merged_;
+  return splitter;
+}
+
+std::optional<Splitter> Splitter::merging_copies() const {
+  Splitter splitter;
+  for (const auto& [track, digests] : digests_) {
+    const auto original = digests_.find(tracks_[track].original.value_or(SIZE_MAX));
+    if (original == digests_.end()) continue;
+    std::set<bool> agreements;
+    for (const auto& [time, digest] : digests) {
+      if (const auto twin = original->second.find(time); twin != original->second.end())
+        agreements.insert(twin->second == digest);
+    }
+    if (agreements == std::set{true}) splitter.merged_.insert({track, original->first});
+  }
+  if (splitter.merged_.empty()) return std::nullopt;
   return splitter;
 }
 
@@ -131,20 +155,26 @@ void Splitter::assign_tracks() {
       program_descriptors_.assign(&pmt[PMT_HEADER_SIZE],
                                   &pmt[PMT_HEADER_SIZE + pmt_get_desclength(pmt.data())]);
   }
+  assign_copies(originals);
+}
+
+void Splitter::assign_copies(const std::map<int, int>& originals) {
+  own_sound_.clear();
   for (const ProgramMap& program : tables_->programs()) {
     for (const ElementaryStream& stream : program.streams) {
-      if (stream.kind() == Kind::kAudio && originals.contains(stream.pid) &&
-          !track_of_pid_.contains(stream.pid))
+      if (stream.kind() != Kind::kAudio || !originals.contains(stream.pid)) continue;
+      if (!track_of_pid_.contains(stream.pid))
         assign_copy(program, stream, track_of_pid_[originals.at(stream.pid)]);
+      if (const ElementaryStream* video = program.first(Kind::kVideo))
+        own_sound_[video->pid].push_back(track_of_pid_[stream.pid]);
     }
   }
 }
 
 void Splitter::assign_copy(const ProgramMap& program, const ElementaryStream& stream, std::size_t original) {
-  const auto [copy, is_new] = copies_.try_emplace({program.number, original}, tracks_.size());
+  const auto [copy, is_new] =
+      copies_.try_emplace({&program - tables_->programs().data(), original}, tracks_.size());
   if (is_new) tracks_.push_back({.stream = stream, .original = original});
-  if (const ElementaryStream* video = program.first(Kind::kVideo))
-    tracks_[copy->second].video_pid = video->pid;
   track_of_pid_[stream.pid] = copy->second;
 }
 
@@ -181,6 +211,7 @@ void Splitter::add_picture(Unit unit, std::size_t video) {
   if (is_first || unit.keyframe || groups_[index].tables != tables_ || groups_[index].part != unit.part ||
       time > groups_[index].times.back() + kTsTicksPerSecond) {
     groups_.push_back({tables_, video, unit.part, unit.keyframe, unit.height, unit.born, count_});
+    groups_.back().own_sound = own_sound_[unit.pid];
     if (!is_first) groups_.back().previous = index;
     index = groups_.size() - 1;
   }
@@ -196,9 +227,20 @@ void Splitter::add_picture(Unit unit, std::size_t video) {
   write(std::move(unit));
 }
 
+// Moves a copy's frame to its original. Returns false if that has it already.
+bool Splitter::merge(Unit& unit) {
+  if (!copies_.empty() && known_delays_.empty())
+    digests_[unit.track][{unit.part, unit.dts}] = boost::hash_range(unit.bytes.begin(), unit.bytes.end());
+  if (!merged_.contains(unit.track)) return true;
+  unit.track = tracks_[unit.track].original.value_or(unit.track);
+  const Track& track = tracks_[unit.track];
+  return track.units == 0 || track.onsets.rbegin()->second.part != unit.part ||
+         unit.dts + unit.shift > track.end - length_of_sound(unit.stream(), unit) / 2;
+}
+
 void Splitter::add_sound(Unit unit) {
   // FFmpeg gives up at the first sound that is not whole.
-  if (!place(unit, static_cast<int>(unit.track)) || unit.damaged) return;
+  if (!place(unit, static_cast<int>(unit.track)) || unit.damaged || !merge(unit)) return;
   Track& track = tracks_[unit.track];
   const ElementaryStream& stream = unit.stream();
   if (stream.syntax() == ElementaryStream::Syntax::kAdts && unit.bytes.size() > 3)
@@ -214,8 +256,6 @@ void Splitter::add_sound(Unit unit) {
   if (track.units == 0 || time > track.end + kShortestGap || track.onsets.rbegin()->second.part != unit.part)
     track.onsets[track.units] = {unit.part, time};
   track.end = time + unit.duration;
-  Track::Onset& onset = track.onsets.rbegin()->second;
-  onset.length = track.end - onset.time;
   write(std::move(unit));
 }
 

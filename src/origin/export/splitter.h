@@ -18,6 +18,7 @@ struct PictureGroup {
   std::optional<std::size_t> previous;  // The group before it on its PID.
   std::int64_t stamped = 0;             // So many of its pictures have timestamps of their own.
   std::vector<std::int64_t> times;      // When each is shown, on the timeline.
+  std::vector<std::size_t> own_sound;   // The tracks that its program has in place of the first program's.
 };
 
 // Splits archived MPEG-TS into the access units of all its tracks, on one unbroken timeline, and keeps the
@@ -31,9 +32,7 @@ class Splitter {
     ElementaryStream stream;  // As it first came, or first came with a language.
     std::uint8_t pes_stream = 0;
     bool of_main_program = false;
-    // Of another program's copy of some sound: the first program's track, and the video that it came with.
-    std::optional<std::size_t> original;
-    std::optional<int> video_pid;
+    std::optional<std::size_t> original;  // Of another program's sound: the first's of that language.
     std::int64_t units = 0;
     std::set<int> aac_formats;                // A file can describe only one.
     std::optional<std::string> codec_change;  // The first, in the organizer's words.
@@ -42,7 +41,6 @@ class Splitter {
     struct Onset {
       std::size_t part = 0;
       std::int64_t time = 0;
-      std::int64_t length = 0;
     };
     std::map<std::int64_t, Onset> onsets;
     std::int64_t end = 0;
@@ -62,6 +60,8 @@ class Splitter {
   Splitter() = default;
   // For the same stream again. Only such a splitter's units have their final shifts.
   [[nodiscard]] Splitter again() const;
+  // A fresh one that makes one track of those that agree in every frame that they share. Nothing if none do.
+  [[nodiscard]] std::optional<Splitter> merging_copies() const;
 
   void add(const Segment& segment);
   // After the last segment.
@@ -76,7 +76,11 @@ class Splitter {
   [[nodiscard]] const UnitQueue& input() const { return queue_; }
 
  private:
+  using Digests = std::map<std::pair<std::size_t, std::int64_t>, std::size_t>;  // By part and timestamp.
+
+  [[nodiscard]] bool merge(Unit& unit);
   void assign_tracks();
+  void assign_copies(const std::map<int, int>& originals);
   void assign_copy(const ProgramMap& program, const ElementaryStream& stream, std::size_t original);
   // Gives each stream that has no track yet the first free one that fits.
   void match_tracks(std::span<const ElementaryStream> streams,
@@ -91,7 +95,10 @@ class Splitter {
   UnitQueue queue_;
   std::shared_ptr<const ProgramTables> tables_;
   std::map<int, std::size_t> track_of_pid_;
-  std::map<std::pair<int, std::size_t>, std::size_t> copies_;  // By program and original.
+  std::map<std::pair<std::size_t, std::size_t>, std::size_t> copies_;  // By the program's place and original.
+  std::map<int, std::vector<std::size_t>> own_sound_;                  // By the video's PID.
+  std::map<std::size_t, Digests> digests_;                             // By track, once there are copies.
+  std::set<std::size_t> merged_;                                       // Both copies and originals.
   std::map<int, std::size_t> video_of_pid_;
   std::map<int, std::size_t> group_of_pid_;
   std::vector<Track> tracks_;
