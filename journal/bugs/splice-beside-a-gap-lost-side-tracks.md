@@ -12,3 +12,5 @@ That left the sound which only the standby got where both got the same pictures,
 **Cost.** An export holds 12 s of the stream in memory, or 512 segments if that is more, and up to 512 pictures besides.
 
 **Tests.** `join.GapJoin.*`.
+
+**Wrong guess.** Taking packets back and writing them again seemed harmless. Just after another splice they are the other muxer's, and a review found a lower rung's picture torn and repeated in 4 of 46 events.

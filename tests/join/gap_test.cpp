@@ -115,6 +115,19 @@ TEST(GapJoin, SoundFromBehindALongGapKeepsItsPlace) {
   }
 }
 
+// An earlier seam has let the old input begin behind the gap. What lies before that is another muxer's.
+TEST(GapJoin, ASecondCutTakesBackNothingThatTheFirstHasLeft) {
+  const std::vector<Cut> cuts = cuts_of(ladder("-t 10"));
+  const auto frames = [&](int from, int to) { return bytes_of(std::span{cuts}.first(to).subspan(from)); };
+  const Bytes resumed = frames(110, 116);
+  const auto written = std::ranges::count(ts_packets(resumed), kSecondVideoPid, &TsPacket::pid);
+  const joiner::AudioCut cut =
+      joiner::cut_audio(kSecondVideoPid, {join({frames(0, 88), resumed}), frames(116, 240)},
+                        {frames(0, 88), frames(116, 240)}, 0, written, true);
+  EXPECT_LE(cut.dropped, written);
+  EXPECT_EQ(cut.dropped * kTsPacketBytes, cut.old_rest.size() + cut.new_lead.size());
+}
+
 TEST(GapJoin, KeyframesOfTwoConnectionsAreNotPairedByTheirTimestamps) {
   const std::vector<Cut> first = cuts_of(ladder("-t 5"));
   const Bytes second = ladder("-t 5 -b:v:1 50k");

@@ -163,6 +163,14 @@ Verdict judge_by_timestamps(const Track& old, const Track& next, std::int64_t of
 
 }  // namespace
 
+void leave_written(const Track& old, AudioCut& cut) {
+  const Bytes written = old.packets_between(old.seam_packet - cut.dropped, old.seam_packet);
+  const std::size_t same =
+      (std::ranges::mismatch(written, cut.old_rest).in1 - written.begin()) / kTsPacketBytes;
+  cut.dropped -= same;
+  cut.old_rest.erase(cut.old_rest.begin(), cut.old_rest.begin() + same * kTsPacketBytes);
+}
+
 AudioCut cut_at(const Track& old, std::int64_t x, const Track& next, const Pes& first) {
   AudioCut cut;
   const Pes& last = *std::ranges::lower_bound(old.run, x, {}, &Pes::end);
@@ -170,12 +178,7 @@ AudioCut cut_at(const Track& old, std::int64_t x, const Track& next, const Pes& 
   cut.dropped = old.seam_packet - kept;
   cut.old_rest = old.packets_between(kept, last.packet);
   Track::append(cut.old_rest, old.shortened(last, x - last.begin));
-  // Packets that would only be written again stay where they are.
-  const Bytes written = old.packets_between(kept, old.seam_packet);
-  const std::size_t same =
-      (std::ranges::mismatch(written, cut.old_rest).in1 - written.begin()) / kTsPacketBytes;
-  cut.dropped -= same;
-  cut.old_rest.erase(cut.old_rest.begin(), cut.old_rest.begin() + same * kTsPacketBytes);
+  leave_written(old, cut);
   cut.new_lead = next.packets_between(first.packet, next.seam_packet);
   // Where both have the same PES packet, the new input only completes it.
   const auto dropped = std::span{old.packets}.first(old.seam_packet).last(cut.dropped);

@@ -121,6 +121,7 @@ class Gap {
                               tail, old_.packets_between(ours_.after.front().packet, head.packet),
                               old_.shortened(head, resumed - head.begin)})
       SeamTrack::append(cut.old_rest, part);
+    leave_written(old_, cut);
     return cut;
   }
 

@@ -111,6 +111,9 @@ struct SeamTrack {
   }
 };
 
+// Packets that a cut would only write again stay where they are. Before an earlier seam, they are another
+// muxer's, and not as many.
+void leave_written(const SeamTrack& old, AudioCut& cut);
 // The old track ends at its byte `x`, which lies in its run, and the new one begins with that PES packet.
 [[nodiscard]] AudioCut cut_at(const SeamTrack& old, std::int64_t x, const SeamTrack& next, const Pes& first);
 
