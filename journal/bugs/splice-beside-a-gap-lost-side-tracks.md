@@ -14,3 +14,4 @@ That left the sound which only the standby got where both got the same pictures,
 **Tests.** `join.GapJoin.*`.
 
 **Wrong guess.** Taking packets back and writing them again seemed harmless. Just after another splice they are the other muxer's, and a review found a lower rung's picture torn and repeated in 4 of 46 events.
+The widest gap near a seam also seemed to be its own. With many frames in a PES packet that was the next gap, and a frame of AC-3 came twice.

@@ -128,6 +128,15 @@ TEST(GapJoin, ASecondCutTakesBackNothingThatTheFirstHasLeft) {
   EXPECT_EQ(cut.dropped * kTsPacketBytes, cut.old_rest.size() + cut.new_lead.size());
 }
 
+TEST(GapJoin, ACutIsAtItsOwnGapThoughAWiderOneFollows) {
+  const std::vector<Cut> cuts = cuts_of(ladder("-t 10"));
+  const auto frames = [&](int from, int to) { return bytes_of(std::span{cuts}.first(to).subspan(from)); };
+  const joiner::AudioCut cut =
+      joiner::cut_audio(kSoundPid, {frames(0, 88), join({frames(100, 112), frames(140, 240)})},
+                        {frames(0, 88), join({frames(98, 112), frames(142, 240)})}, 0, INT32_MAX, true);
+  EXPECT_EQ(cut.dropped + cut.old_rest.size() + cut.new_lead.size() + cut.skipped, 0);
+}
+
 TEST(GapJoin, KeyframesOfTwoConnectionsAreNotPairedByTheirTimestamps) {
   const std::vector<Cut> first = cuts_of(ladder("-t 5"));
   const Bytes second = ladder("-t 5 -b:v:1 50k");

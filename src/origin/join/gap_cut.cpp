@@ -21,7 +21,7 @@ bool breaks_after(const SeamTrack& track, std::size_t i, std::int64_t usual_step
          2 * track.step_after(i) > 3 * usual_step;
 }
 
-// Of the widest gap near the seam.
+// Of the widest gap near the seam. One that follows the seam's own is left to a later seam.
 std::optional<Sides> find_gap(const SeamTrack& track) {
   const std::int64_t step = std::max<std::int64_t>(track.usual_step(), 1);
   std::vector<std::size_t> borders{0, 0};
@@ -39,6 +39,7 @@ std::optional<Sides> find_gap(const SeamTrack& track) {
     widest = width;
     found = {Run{track.all}.first(at).subspan(borders[i - 1]),
              Run{track.all}.first(borders[i + 1]).subspan(at)};
+    if (away <= 1 && width > step + kMostJitter) break;
   }
   return found;
 }
