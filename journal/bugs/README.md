@@ -346,3 +346,67 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [The first and last packets of a WHIP session were lost without a word](whip-ends-lost-in-silence.md)
 - [Inexact sender reports cut holes into WHIP audio](whip-reports-cut-the-audio.md)
 - [After a WHIP browser had muted, its sound was early for good](whip-sound-early-after-a-mute.md)
+- [An answer of 202 passed for done, and a failed Save cleared the form](202-passed-for-done.md)
+- [A rung's own sound was left out, and the export exited 0](a-rungs-own-sound-was-left-out.md)
+- [`addresses.txt` could be read while it was empty](addresses-file-was-empty-for-a-moment.md)
+- [An export exited 0 with half of a pair's event](alone-excused-half-an-event.md)
+- [A caption stayed over another moment, or had its letters twice](caption-of-another-moment.md)
+- [A joiner behind a symmetric NAT was dropped by every neighbor](captive-joiner-was-dropped-before-its-proof.md)
+- [After a fast clock was set right, nothing went on air for as long as it had been ahead](corrected-clock-kept-the-show-off-air.md)
+- [A deleted webhook still got messages](deleted-webhook-got-messages.md)
+- [An edge had no room for another's death](edge-had-no-room-for-anothers-death.md)
+- [An edge took the past from itself](edge-took-the-past-from-itself.md)
+- [A server with an empty disk took over before it had caught up](empty-disk-overtook-a-hanging-one.md)
+- [End could overtake the last input](end-overtook-a-starved-ingest.md)
+- [One stage's expired credential kept an edge from starting](expired-stage-stopped-the-edge.md)
+- [The export command on the screen gave another event](export-hint-named-the-last-event.md)
+- [An export exited 0 without the last published sound](export-lost-the-last-sound.md)
+- [An export exited 0 while its own disk showed that a partner might have more](export-passed-beside-an-unheard-partner.md)
+- [Exports had another rung or language, or lacked pictures, and exited 0](exports-judged-an-event-by-one-moment.md)
+- [Exports played out of order or out of step, and sites stopped](exports-played-out-of-step.md)
+- [A failover just after the audio changed its PID failed a whole export](failover-at-a-new-audio-pid.md)
+- [One fast clock parted an event, and the export of its second half exited 0](fast-clock-parted-an-event.md)
+- [A standby with a fast clock made all edges exit](fast-clock-stopped-all-edges.md)
+- [Files lost sound in silence, and aired in the wrong shape](files-lost-late-and-early-sound.md)
+- [A flag brought back a stream key at a new address, and was ignored on an empty disk](flags-at-a-new-address-or-on-an-empty-disk.md)
+- [A standby that was frozen through a match made an export have it twice](frozen-standby-dated-a-match-after-its-end.md)
+- [A hidden tab missed an encoder's restart, and lost its sound or picture](hidden-tab-missed-a-restart.md)
+- [HLS players stopped at a reconnect, at late audio and after loss](hls-players-died-at-changes.md)
+- [HLS served a taken seat, and refused holders](hls-sessions.md)
+- [Live HLS gave a fan another language after a reconnect](hls-swapped-languages.md)
+- [A change of the ladder gave old video other names](ladder-change-swapped-old-rungs.md)
+- [An event's last HLS chunk had two contents](last-chunk-differed-between-servers.md)
+- [A stream of the next event began with the last one's end](last-event-outlived-itself-at-an-edge.md)
+- [The link kept the title of a rehearsal](link-kept-an-old-title.md)
+- [Live viewers paid for idle connections, rewind and distance](live-viewers-paid-for-others.md)
+- [An export named a loss that the standby's input did not have](loss-of-equal-size-passed-for-whole.md)
+- [A returning standby enforced a revocation that had been lifted](old-disk-enforced-a-lifted-revocation.md)
+- [Behind the guide's proxy, one ticket served everybody](one-ticket-behind-a-proxy.md)
+- [The CDN's open folder served video of a run with tickets](open-folder-served-paid-video.md)
+- [A ticket's only holder was told that it is in use](own-use-took-the-seat.md)
+- [Pages overfilled their own downlinks](pages-overfilled-their-own-downlinks.md)
+- [Pages waited, or backed off, while they could still have played](pages-waited-while-they-could-still-play.md)
+- [A private event gave viewers' addresses to anyone with the link](private-event-named-its-viewers.md)
+- [A stopping edge's 404 was cached for a minute](refusals-were-cached.md)
+- [With `--ticket-key`, an edge refused the ticket that it asked for](relay-ticket-refused-with-ticket-key.md)
+- [A server whose TLS could not work was healthy](renewed-certificate-was-ignored.md)
+- [A revoked edge could admit viewers to every later event](revoked-edge-kept-the-secrets.md)
+- [Rewind outlasted the ticket](rewind-outlasted-the-ticket.md)
+- [Rewind signed unpublished video as final](rewind-served-unpublished-video.md)
+- [RTP with a dynamic payload type lost frames on a perfect line](rtp-with-a-dynamic-type.md)
+- [An unproved seam in one match failed the export of its neighbor](seam-of-one-match-failed-another.md)
+- [The origin sent the tickets' secrets to any key that answered](secrets-went-to-any-key.md)
+- [`--oldest-gives-way` removed a seventh chunk](seventh-chunk-gave-way.md)
+- [A slow export filled the disk of a show with `--keep-mb`](slow-export-filled-the-disk.md)
+- [Sound before the first keyframe was dropped without a word](sound-before-the-first-keyframe.md)
+- [A splice beside a gap in both inputs lost sound and lower rungs](splice-beside-a-gap-lost-side-tracks.md)
+- [A match that was only spooled had no `recording`](spooled-match-had-no-recording.md)
+- [A standby answered 200 and sent no video](standby-served-dead-streams.md)
+- [Two swapped datagrams put a broken picture into a pair's export](swapped-datagrams-spoiled-an-export.md)
+- [A switch of rung skipped what could still be played](switches-skipped-what-could-be-played.md)
+- [`export --take` exited 0 from a copy that lacked its last chunk](take-without-its-end.md)
+- [Marks that the disk refused passed for none, and damage showed in no health state](unreadable-marks-passed-for-none.md)
+- [The upgrade discarded etcd's record, and a stale standby went on air](upgrade-discarded-the-record.md)
+- [A busy server lost the last audio of a WHIP publisher](whip-lost-its-last-audio.md)
+- [Short mutes by WHIP added up to a skew of almost a second](whip-short-mutes-added-up.md)
+- [The rewritten export refused recordings that 45bcb271 exported](whole-exports-failed-after-the-rewrite.md)
