@@ -15,7 +15,7 @@ function(cores_of name result)
   set(cores 0)
   if(name MATCHES "^lab.ProcessMode.ASmallMesh|^product.(strangers|watch_page|page_ladder_faults|page_menus|ladder_inputs)$")
     set(cores 7)  # A shaped mesh; seven attackers beside an event; several browsers; six events at once.
-  elseif(name MATCHES "^system.*SharedUplink|^product.(relay|source_to_screen|safety_net|transcoder|page_ladder_.*)$")
+  elseif(name MATCHES "^system.*SharedUplink|^product.(relay|source_to_screen|safety_net|transcoder|last_pictures|page_ladder_.*)$")
     set(cores 4)
   elseif(name IN_LIST browser_scripts OR name MATCHES "^(lab.(ProcessMode|Machines)|product.demo)")
     set(cores 3)
