@@ -103,7 +103,11 @@ describe("events", { concurrency: true }, () => {
     await day.pair.servers[standby].stop();
     day.pair.etcd.child.kill("SIGCONT");
     day.pair.servers[primary].child.kill("SIGCONT");
-    await day.ask(primary, "POST", "events/1/end");
+    // Part of the spool may have waited in the primary's socket. It then knows that the standby may have more.
+    await until("it has ended", async () => {
+      const { status } = await day.apis[primary].ask("POST", "events/1/end");
+      return status === 200 || (status === 202 && /a partner may have/.test((await day.apis[primary].get("events/1")).holes));
+    });
     await day.start(standby);
     for (const api of day.apis) await until("the spool is found", async () => (await api.get("events/1")).recording);
     for (const index of [0, 1]) assert.deepEqual(await day.ask(index, "POST", "events/1/end"), ended(1, 1_000_001));

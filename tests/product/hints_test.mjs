@@ -26,6 +26,7 @@ test("the printed export command gives its own event after later ones", () =>
       await succeeds(show.ffmpeg(`-re -i ${id}.mp4 -c copy -f flv rtmp://${show.origin}:1935/live/the-stream-key`));
       await api.ok("POST", `events/${id}/end`);
     }
+    assert.doesNotMatch(origin.err, /--event last/);
     const words = await run("sh", ["-c", `printf '%s\\n' ${origin.err.match(/to export event 2: mixcast (.*)/)[1]}`]);
     await succeeds(show.mixcast(...words.stdout.trim().split("\n")));
     assert.deepEqual((await show.decode("event-2.mp4")).video, (await show.decode("2.mp4")).video);

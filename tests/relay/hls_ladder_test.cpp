@@ -123,6 +123,8 @@ TEST(HlsLadder, ALanguageIsFoundWhateverItsPid) {
     EXPECT_THAT(master_playlist({{.folder = "top", .chunks = {chunk}, .is_live = true}}).value_or(""),
                 HasSubstr("URI=\"top/eng/live.m3u8\""));
     EXPECT_EQ(pid_of_language(*chunk.media, "eng"), 257 + english);
+    EXPECT_EQ(pid_of_language(*chunk.media, "fre"), 258 - english);
+    EXPECT_EQ(pid_of_language(*chunk.media, "ita"), 257);
   }
 }
 

@@ -174,8 +174,21 @@ std::optional<std::string> master_playlist(const std::vector<HlsVariant>& varian
 std::optional<int> pid_of_language(const std::string& chunk, std::string_view language) {
   std::vector<ElementaryStream> audio = tables_of(chunk).streams();
   std::erase_if(audio, [](const ElementaryStream& each) { return each.kind() != Kind::kAudio; });
-  const auto found = std::ranges::find(audio, language, &ElementaryStream::language);
-  return found != audio.end() && !language.empty() ? std::optional{found->pid} : std::nullopt;
+  if (audio.empty() || language.size() != 3) return std::nullopt;
+  // ISO 639-2 has two codes for these.
+  constexpr std::string_view kSynonyms =
+      "alb=sqi=alb arm=hye=arm baq=eus=baq bur=mya=bur chi=zho=chi cze=ces=cze dut=nld=dut fre=fra=fre "
+      "geo=kat=geo ger=deu=ger gre=ell=gre ice=isl=ice mac=mkd=mac mao=mri=mao may=msa=may per=fas=per "
+      "rum=ron=rum slo=slk=slo tib=bod=tib wel=cym=wel";
+  auto found = std::ranges::find(audio, language, &ElementaryStream::language);
+  if (found == audio.end()) {
+    found = std::ranges::find_if(audio, [&](const ElementaryStream& each) {
+      const std::string pair = fmt::format("{}={}", language, each.language());
+      return pair.size() == 7 && kSynonyms.find(pair) != std::string_view::npos;
+    });
+  }
+  // A player stops altogether at a chunk of audio that is missing.
+  return (found != audio.end() ? *found : audio.front()).pid;
 }
 
 std::string only_track(const std::string& chunk, int pid) {

@@ -260,6 +260,7 @@ bool EventStore::is_held(EventId recording, Instant asked, const Catalog& catalo
 }
 
 void EventStore::try_exports(const Catalog& catalog) {
+  forget_stale_trials();
   for (const auto& [event, since] : asked_) {
     if (!events_.ledger.is_closed(event)) continue;
     const EventId recording = events_.ledger.recording_of(event);
@@ -317,11 +318,17 @@ Result<> EventStore::save(const Ledger& all) {
   return write_ledger(config_.data, ledger).map([&] { saved_ = ledger; });
 }
 
-void EventStore::publish() {
-  // What was found of an event without video says nothing of the recording that it has got since.
+// What was found of an event without video says nothing of the recording that it has got since.
+void EventStore::forget_stale_trials() {
   for (const auto& [event, facts] : events_.ledger.events()) {
-    if (facts.spooled && seen_spooled_.insert(event).second) events_.holes.erase(event);
+    if (!facts.spooled || !seen_spooled_.insert(event).second) continue;
+    events_.holes.erase(event);
+    trials_.erase(event);
   }
+}
+
+void EventStore::publish() {
+  forget_stale_trials();
   Events next = events_;
   const std::scoped_lock lock{mutex_};
   next.ledger.add(noted_);

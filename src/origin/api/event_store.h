@@ -84,6 +84,7 @@ class EventStore {
   Outcome<> exchange(Ledger& ledger);
   Outcome<> sync();
   Result<> save(const Ledger& all);
+  void forget_stale_trials();
   void publish();
 
   const Config config_;

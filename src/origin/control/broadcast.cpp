@@ -23,8 +23,6 @@ constexpr const char* kStreamsFull =
 constexpr std::string_view kPlainPageWarning =
     "the watch page is served without TLS: whoever is on a fan's path can change the page, show other video "
     "and take the fan's ticket. Give --web-cert and --web-key, or an https --web-url";
-constexpr std::string_view kFarewell =
-    "the event has ended. For a recording: mixcast archive export --data {} --event last --out event.mp4";
 
 // Of mixcast-ingest.
 bool is_bad_news(const std::string& line) {
@@ -116,9 +114,7 @@ class Director {
       room_.update(kEnded, {.disk_free_mb = disk_free_mb_});
       note_end({.has_all = false});
     }
-    if (outcome_)
-      tell(false,
-           stop_requested() && !ended_ ? kNotEnded : fmt::format(kFarewell, options_.origin.data.string()));
+    if (outcome_) tell(false, stop_requested() && !ended_ ? kNotEnded : "the event has ended");
   }
 
   void begin_rest() {
