@@ -38,7 +38,7 @@ int conclude(const Record& record, const std::filesystem::path& out) {
   if (!write_file(out / "report.html", make_page(report))) return kCouldNotRun;
   if (!write_file(out / "bad-minutes.tsv", bad_minutes_table(record.facts, tally.experience.bad_pieces)))
     return kCouldNotRun;
-  return tally.violations.none() ? kPromisesHeld : kPromiseBroken;
+  return report["promises_held"] ? kPromisesHeld : kPromiseBroken;
 }
 
 }  // namespace mixcast::lab

@@ -28,11 +28,10 @@ Json promises(const Tally& tally, const Counts& total) {
     counts[std::string{kPromiseNames[i]}] = tally.violations.count(static_cast<Promise>(i));
   }
   const double calm_retries = ratio(total[Count::kJoinersRetriedInCalm], total[Count::kJoiners]);
-  const bool held = tally.violations.none();
+  const bool held = tally.violations.none() && tally.traffic.neighbors_max <= kMaxNeighbors;
   return {{"violations", counts},
           {"promises_held", held},
-          {"figures_count",
-           held && tally.traffic.neighbors_max <= kMaxNeighbors && calm_retries <= kMaxRetryShare},
+          {"figures_count", held && calm_retries <= kMaxRetryShare},
           {"never_played", tally.first_play.count_from(kNeverStarted)},
           {"retry_later_share", ratio(total[Count::kJoinersRetried], total[Count::kJoiners])},
           {"retry_later_share_calm", calm_retries}};

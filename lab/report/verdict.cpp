@@ -111,12 +111,12 @@ std::string trouble_lines(const Json& r) {
 
 std::string outcome(const Json& r) {
   if (r["figures_count"]) return "Every promise held.\n";
-  if (r["promises_held"])
-    return "Every promise held, but the figures do not count: too many neighbors or retries.\n";
+  if (r["promises_held"]) return "Every promise held, but the figures do not count: too many retries.\n";
   std::vector<std::string> broken;
   for (const auto& [promise, count] : r["violations"].items()) {
     if (count != 0) broken.push_back(fmt::format("{} {}", promise, text(count)));
   }
+  if (broken.empty()) broken.push_back(fmt::format("neighbors {}", text(r["neighbors_max"])));
   return fmt::format("BROKEN: {}\n", fmt::join(broken, ", "));
 }
 

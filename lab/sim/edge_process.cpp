@@ -95,6 +95,7 @@ class EdgeProcess final : public Process, private Node {
     shard_.update(now, plan.conditions);
     site_.set_event(plan.conditions.event);
     site_.set_bandwidth(plan.stream_bandwidth);
+    site_.set_bandwidth_to_resume(plan.bandwidth_to_resume);
     site_.set_route({plan.open_shards, tracking::urls_of(registration_.neighbors()), plan.base});
     if (now - traced_ >= 1s) trace(traced_ = now, survey, plan);
   }

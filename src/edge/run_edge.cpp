@@ -126,7 +126,7 @@ class EdgeHost {
     plan.conditions.drained = draining;
     for (ShardThread& shard : shards_) shard.update(plan.conditions);
     if (!site_) return;
-    site_->set_stream_bandwidth(plan.stream_bandwidth);
+    site_->set_stream_bandwidth(plan.stream_bandwidth, plan.bandwidth_to_resume);
     tend_site(plan, coordinator_->report().sending);
     if (std::exchange(site_is_drained_, draining) != draining) draining ? site_->drain() : site_->resume();
   }

@@ -26,5 +26,27 @@ TEST(FullEdge, RefusesJoinersAndServesThoseWhoWatch) {
   EXPECT_NEAR(mesh.figure("retry_later_share"), 0.5, 0.2);
 }
 
+// The edge carries about half of the phones, and they come within five seconds.
+TEST(FullEdge, ThoseWhoWatchKeepTheirPlacesInACrowd) {
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    Mesh mesh({.viewers = 36,
+               .seed = seed,
+               .duration = 50s,
+               .toml = R"(
+        stream.keyframe_interval_s = 2
+        stream.keyframe_weight = 12
+        origin.min_upload_kbps = 6000
+        edges = {count = 1, upload_kbps_per_viewer = 1500}
+        audience.initial_share = 0.1
+        audience.class = [{name = 'wifi', share = 0.5, client = 'phone', nat = 'port_restricted'},
+                          {name = 'cell', share = 0.5, client = 'phone', nat = 'symmetric'}]
+        event = [{at_s = 4, over_s = 5, action = 'join', share = 0.9}])",
+               .own_delays = true});
+
+    EXPECT_GE(mesh.figure("long_stretches"), 14) << seed;
+    EXPECT_GE(mesh.figure("worst_on_time"), 0.99) << seed;
+  }
+}
+
 }  // namespace
 }  // namespace mixcast::lab

@@ -58,9 +58,11 @@ int Mesh::top_uploader() {
   return top.second;
 }
 
-testing::AssertionResult Mesh::kept_promises() {
+testing::AssertionResult Mesh::kept_promises(int most_neighbors) {
   testing::AssertionResult failure = testing::AssertionFailure() << '\n' << make_verdict(report());
-  if (!report().at("promises_held")) return failure;
+  const auto is_broken = [](const Json& count) { return count != 0; };
+  if (std::ranges::any_of(report().at("violations"), is_broken) || figure("neighbors_max") > most_neighbors)
+    return failure;
   if (figure("waited_with_room_s") > 0) return failure << "But viewers were shed while upload was ample.";
   if (figure("due") == 0) return failure << "But no segment was due, so nothing was judged.";
   if (figure("long_stretches") == 0 && figure("missed") > 0)

@@ -39,7 +39,7 @@ class Mesh {
 
   // These first run the story to its end.
   // A story in which nothing was due fails. One too short for promise 3 must miss nothing.
-  [[nodiscard]] testing::AssertionResult kept_promises();
+  [[nodiscard]] testing::AssertionResult kept_promises(int most_neighbors = 20);
   [[nodiscard]] double figure(const char* key_in_report);
   [[nodiscard]] const Json& report();
 

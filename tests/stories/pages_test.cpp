@@ -109,5 +109,17 @@ TEST(Pages, KeepTheirPictureWhenOneOfTwoEdgesDiesInACrowd) {
   EXPECT_TRUE(mesh.kept_promises());
 }
 
+// At this rate the page itself takes 6 s to load.
+TEST(Pages, ThatShowNothingBreakPromise4) {
+  Mesh mesh({.viewers = 2,
+             .duration = 12s,
+             .toml = R"(
+      edges = {count = 1, upload_kbps_per_viewer = 20000}
+      audience.class = [{client = 'browser', download_kbps = [50, 50]}])",
+             .own_delays = true});
+
+  EXPECT_GE(mesh.report().at("violations").at("stall"), 2);
+}
+
 }  // namespace
 }  // namespace mixcast::lab

@@ -170,8 +170,8 @@ TEST_F(Pests, FalseDeadlinesDoNotSlowTheMesh) {
 
 TEST_F(Pests, PacketsThatNobodyOrderedDoNotMakeOverTwentyNeighbors) {
   Mesh& mesh = begin(Trick::kGifts, churn_beside(24));
-  EXPECT_TRUE(mesh.kept_promises());
-  EXPECT_LE(mesh.figure("neighbors_max"), 20 + 24) << "Only the pests may come on top.";
+  EXPECT_TRUE(mesh.kept_promises(20 + 24)) << "Only the pests may come on top.";
+  EXPECT_EQ(mesh.report().at("promises_held"), mesh.figure("neighbors_max") <= 20);
   known_issue([&] { EXPECT_LE(mesh.figure("neighbors_max"), 20); });
 }
 

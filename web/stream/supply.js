@@ -78,6 +78,7 @@ export class Supply {
         ...(ticket && { ticket }),
         ...this.#position(),
         ...(this.#eventHasEdges && { age_ms: String(this.#firstPictureAt < Infinity ? KEYFRAME_AGE_MS.resume : KEYFRAME_AGE_MS.start) }),
+        ...(this.#eventHasEdges && this.#firstPictureAt < Infinity && { resumes: "1" }),
         ...(uptime() - this.#meshConnectedAt > NO_MESH_MS && { confined: "1" }),
         ...(this.#peer?.status.neighbors && !this.#isCutOff(this.#peer.status) && { tracked: "1" }),
       }),

@@ -102,8 +102,11 @@ void RelaySite::attach(ViewerOptions& relay) {
   };
 }
 
-void RelaySite::set_stream_bandwidth(Rate bandwidth) {
-  server_->http().post([site = site_, bandwidth] { site->stream.set_bandwidth(bandwidth); });
+void RelaySite::set_stream_bandwidth(Rate bandwidth, Rate to_resume) {
+  server_->http().post([site = site_, bandwidth, to_resume] {
+    site->stream.set_bandwidth(bandwidth);
+    site->stream.set_bandwidth_to_resume(to_resume);
+  });
 }
 
 void RelaySite::offer_past(const past::UpstreamOptions& options) {

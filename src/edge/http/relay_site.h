@@ -17,7 +17,7 @@ class RelaySite {
 
   // Has the relay feed it. The relay's loop must end before this object moves or goes.
   void attach(ViewerOptions& relay);
-  void set_stream_bandwidth(Rate bandwidth);
+  void set_stream_bandwidth(Rate bandwidth, Rate to_resume = {});
   // Before attach(). It serves the past if the origin does.
   void offer_past(const past::UpstreamOptions& options);
   // Gives the past what live viewers, who now take `used`, leave of `uplink`. Call it at least once a second.

@@ -47,6 +47,8 @@ class StreamSite {
   // What all streams together may take. It turns newcomers away, and ends no stream.
   // Those who cannot reach the mesh are let in beyond that, while all streams fit in `for_confined`.
   void set_bandwidth(Rate bandwidth, Rate for_confined = {});
+  // Viewers who have had a picture are let in while all streams fit in this.
+  void set_bandwidth_to_resume(Rate bandwidth) { to_resume_ = bandwidth; }
   void add(Instant now, const Body& body);
   // Call it every kTick.
   void tick(Instant now, EventTime wall_clock);
@@ -74,6 +76,7 @@ class StreamSite {
     std::uint64_t seat = 0;
     bool tracked = false;
     bool confined = false;
+    bool resumes = false;
     std::weak_ptr<http::Stream> stream;
   };
   using ClientId = std::uint64_t;  // A secret of the client, with which it changes its rung.
@@ -87,7 +90,7 @@ class StreamSite {
   void set_secrets(const ticket::Secrets& secrets);
   void assign_rungs(bool tell_all);
   void move(ClientId id, Client& client, Rung rung);
-  [[nodiscard]] bool has_room_for(double kbps, bool confined = false) const;
+  [[nodiscard]] bool has_room_for(double kbps, Rate own_limit = {}) const;
   void send_ladder(ClientId id, const Client& client);
   [[nodiscard]] tl::expected<void, http::Response> check_ticket(Instant now, EventTime wall_clock,
                                                                 const http::Request& request, Client& client);
@@ -123,6 +126,7 @@ class StreamSite {
   std::size_t routed_ = 0;
   Rate bandwidth_;
   Rate for_confined_;
+  Rate to_resume_;
   stream::Rungs rungs_;
   stream::Windows windows_;
   std::array<int, kMaxRungs + 1> streams_{};  // By rung.

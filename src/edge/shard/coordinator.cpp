@@ -7,6 +7,10 @@ namespace {
 
 // The rest of the uplink is for keyframes, and for viewers who fall back on the edge.
 constexpr double kMostOfUplink = 0.85;
+// Of what is free. Each joiner also draws a backlog, and then has both the stream and lanes for a while.
+constexpr double kJoinersShare = 0.88;
+// Whoever has had a picture may come back to the stream while the uplink carries less than this.
+constexpr double kMostToResume = 0.95;
 // HTTP streams may take this much of it however many loans and repairs there are, so that joiners get a
 // picture.
 constexpr double kStreamsShare = 0.35;
@@ -42,9 +46,11 @@ Coordinator::Plan Coordinator::update(Instant now, const Survey& survey) {
   double uncommitted = most;
   for (const ShardStatus& shard : survey.shards) uncommitted -= shard.stats.committed.to_kbps();
   const double beside_udp =
-      std::min(std::max(most - udp_.kbps, config_.uplink.to_kbps() * kStreamsShare), uncommitted);
-  const double by_cpu =
-      survey.http_busy > Shard::kMostBusy / 4 ? http_.kbps * Shard::kMostBusy / survey.http_busy : beside_udp;
+      std::min(std::max((most - udp_.kbps) * kJoinersShare, config_.uplink.to_kbps() * kStreamsShare),
+               uncommitted * kJoinersShare);
+  const double by_cpu = survey.http_busy > Shard::kMostBusy / 4
+                            ? http_.kbps * Shard::kMostBusy / survey.http_busy
+                            : config_.uplink.to_kbps();
   const double beside_shards = std::max(http_.kbps, survey.http_booked.to_kbps()) + lent_.kbps;
   Plan plan{.conditions = {.event = event,
                            .wall_clock = survey.wall_clock,
@@ -52,7 +58,9 @@ Coordinator::Plan Coordinator::update(Instant now, const Survey& survey) {
                            .stream_viewers = 1.0 * survey.http_viewers / config_.shards,
                            .elsewhere = registration_.neighboring_shards(),
                            .edge_list = registration_.edge_list()},
-            .stream_bandwidth = Rate::kbps(std::min(beside_udp, by_cpu))};
+            .stream_bandwidth = Rate::kbps(std::min(beside_udp, by_cpu)),
+            .bandwidth_to_resume = Rate::kbps(
+                std::min(std::max(config_.uplink.to_kbps() * kMostToResume - udp_.kbps, 0.0), by_cpu))};
   for (std::size_t i = 0; i < report_.rooms.size(); ++i) {
     if (report_.rooms[i] > 0) plan.open_shards.push_back(tracking::shard_at(report_.first_shard, i));
     plan.base = std::max(plan.base, survey.shards[i].stats.base);

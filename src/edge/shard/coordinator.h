@@ -43,6 +43,7 @@ class Coordinator {
   struct Plan {
     ShardConditions conditions;  // For each shard.
     Rate stream_bandwidth;
+    Rate bandwidth_to_resume;          // The same, for viewers who have had a picture.
     std::vector<Address> open_shards;  // Those with room.
     Rung base = kWholeStream;          // The lowest of the shards' base rungs.
   };
