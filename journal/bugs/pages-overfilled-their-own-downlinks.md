@@ -13,7 +13,7 @@
 
 **Fix.** In `web/stream` and `lab/sim/web`:
 
-- With edges, a page begins in the lowest rung, and does not climb while it has two sources.
+- With edges, a page begins in the lowest rung, and gives its viewer time to take over before it climbs.
 - If they fill the line and the buffer runs low, it stops the viewer, or the download of its code. It tries again after 60 s, then 120 s, and so on.
 - It asks no second edge within 1.5 s of a full line.
 - It asks for no rung above its viewer's ceiling.
@@ -25,6 +25,9 @@
 | One page, whose line falls from 40 to 1.5 Mbit/s at 32 moments (these were used for the fix) | 8 | 2 | |
 
 **A wrong step.** Without the last rule, the other three made the narrowing worse, 9 of 32: the stream came in 1080p, filled the line, and the page let go of a viewer that was doing well.
+
+**Found by the check of this fix,** in Chromium. A page whose mesh answered but never carried stayed in the lowest rung, so that wait now ends after 6 s. A page that had let its viewer go stayed black when its edges lost their feed, so 3 s without a picture now end the rest.
+Still open: a page that has stopped the download of the viewer's code cannot get it if the page's own site then dies with all edges.
 
 **Cost.** The first seconds are in the lowest rung. A page without UDP climbs one rung in 8 s. In a short, crowded event the mean bitrate fell from 1,129 to 763 kbit/s.
 

@@ -123,6 +123,28 @@ story("a page whose downlink cannot carry the viewer beside the stream lets the 
   assert.ok(Math.max(...gapsIn(world.played)) < 300);
 });
 
+story("a page whose mesh answers but never carries climbs on the stream", async (world) => {
+  const edge = (world.edges.a = new LadderEdge(world));
+  world.viewer.step = () => (world.viewer.dispatchEvent(new Event("status")), (world.viewer.status = { state: "joining", connected: true, unheardMs: 0 }));
+  world.open("a", "edge=a");
+  await world.run(26_000);
+  assert.deepEqual([[...edge.streams].map(({ rung }) => rung), world.breaks], [[1], 0]);
+});
+
+story("a page that has let its viewer go wants another once the stream has no video", async (world) => {
+  const edge = (world.edges.a = new LadderEdge(world));
+  world.open("a", "edge=a");
+  await world.run(1000);
+  edge.downlinkKbps = 45;
+  while (!world.supply.shunsMesh && world.now < world.openedAt + 8000) await world.run(100);
+  edge.downlinkKbps = 1000;
+  await world.run(10_000);
+  assert.ok(world.supply.shunsMesh);
+  edge.step = (now) => now % 250 === 0 && edge.send(clock(now));
+  await world.run(7000);
+  assert.equal(world.supply.needsDownlink, false);
+});
+
 story("an edge fills a hole that the viewer is stuck at", async (world) => {
   const status = {};
   await joinMesh(world, status);

@@ -96,7 +96,7 @@ void trace_rungs(Random& random) {
   for (Instant now = kBegin; now < kEnd + 4min; now += 5 * kStep) {
     if (random.chance(queue > 0ms ? 0.05 : 0.005)) {
       queue = queue > 0ms ? 0ms : random.between(50ms, Duration{600ms});
-      bytes = static_cast<std::int64_t>(1000 + 2 * random.below(20'000));
+      bytes = 1000 + 2 * std::int64_t{random.below(20'000)};
     }
     const Duration left = random.between(0ms, Duration{2s});
     const bool holds = random.chance(0.002);

@@ -24,6 +24,8 @@ const LOADING = { afterMs: 500, mostMs: 8000 };
 const HEAD_START = { bufferMs: 900, mostMs: 8000 };
 // A downlink that both sources have filled for so long, down to this buffer, keeps to the stream. Each rest from the mesh is twice the last.
 const OVERLOAD = { mostMs: 1000, bufferMs: 700, restMs: 60_000 };
+const HANDOVER_MS = 6000; // For which the stream keeps its rung, so that a viewer can take over.
+const NO_PICTURE_MS = 2000; // This ends a rest from the mesh.
 const LINE_DOWN_MS = 1000; // A longer silence of all hosts is the page's own outage.
 // Most pages that share nothing are on phones, whose radio stops for a second now and then. A viewer that joins plays soon, so that the stream can end.
 const DELAY_MS = { sharing: 1450, notSharing: 2000, most: 2700, joiningViewer: 700 };
@@ -58,6 +60,8 @@ export class Supply {
   #ceiling = 0; // The highest rung that the viewer has found the downlink to carry.
   #meshHeardAt = Infinity;
   #lineSufficedAt = uptime();
+  #meshCarriedAt = -Infinity;
+  #pictureAt = -Infinity;
   #meshRest = { until: -Infinity, nextMs: OVERLOAD.restMs };
 
   /**
@@ -199,7 +203,11 @@ export class Supply {
   /** @type {(now: number, mesh: Status) => void} A downlink has one budget: two sources never climb, and one goes if they overfill it. */
   #reviewLine(now, mesh) {
     const hasPlayed = this.#firstPictureAt < Infinity;
-    if (!hasPlayed || now < this.#sharesLineUntil || !this.#isCutOff(mesh)) this.#choice.hold(now);
+    if (this.#meshCarries) this.#meshCarriedAt = now;
+    const awaitsMesh = !this.#isCutOff(mesh) && now - Math.max(this.#sharesLineUntil, this.#meshCarriedAt) < HANDOVER_MS;
+    if (!hasPlayed || now < this.#sharesLineUntil || awaitsMesh) this.#choice.hold(now);
+    if (this.#peer || this.#splicer.playing) this.#pictureAt = now;
+    if (now - this.#pictureAt > NO_PICTURE_MS) this.#meshRest.until = -Infinity;
     // After the handover, the viewer can tell its own full line from an edge's.
     const isShared = this.#peer && (!this.#hasHandedOver || mesh.lineIsFull);
     if (!isShared || (this.#stream.connection?.downlink.kbps(now) ?? null) === null) this.#lineSufficedAt = now;

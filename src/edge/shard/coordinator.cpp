@@ -46,8 +46,8 @@ Coordinator::Plan Coordinator::update(Instant now, const Survey& survey) {
   double uncommitted = most;
   for (const ShardStatus& shard : survey.shards) uncommitted -= shard.stats.committed.to_kbps();
   const double beside_udp =
-      std::min(std::max((most - udp_.kbps) * kJoinersShare, config_.uplink.to_kbps() * kStreamsShare),
-               uncommitted * kJoinersShare);
+      kJoinersShare *
+      std::min(std::max(most - udp_.kbps, config_.uplink.to_kbps() * kStreamsShare), uncommitted);
   const double by_cpu = survey.http_busy > Shard::kMostBusy / 4
                             ? http_.kbps * Shard::kMostBusy / survey.http_busy
                             : config_.uplink.to_kbps();
