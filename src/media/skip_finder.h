@@ -27,9 +27,12 @@ class SkipFinder {
   [[nodiscard]] bool is_undecided() const { return awaits_picture_; }
 
  private:
+  static constexpr Duration kLongestSplice = 3s;
+
   // Whether the first that begins here comes one frame after the last. Only an exact splice begins a term
   // between keyframes, but its server's timestamps may have another start, as over RTMP. They then show a
-  // skip only if the births allow for it.
+  // skip only if the births allow for it. After a long pause, it is rather the term's beginning that was
+  // missed.
   std::optional<bool> note_pictures(const Segment& segment, bool is_spliced) {
     const Duration later = segment.born - last_born_;
     const std::int64_t longest_skip = (later + kUsualSkew) / 1ms * kTsTicksPerSecond / 1000;
@@ -42,7 +45,8 @@ class SkipFinder {
       const std::int64_t step = ticks_between(std::exchange(last_dts_, dts).value_or(*dts), *dts);
       if (!goes_on)
         goes_on = (step > 0 && 2 * step < 3 * step_) ||
-                  (is_spliced && (step <= 0 || step > std::max(longest_skip, kTsTicksPerSecond)));
+                  (is_spliced && later <= kLongestSplice &&
+                   (step <= 0 || step > std::max(longest_skip, kTsTicksPerSecond)));
       step_ = step;
     }
     return goes_on;

@@ -151,6 +151,20 @@ TEST_F(PastSite, ATicketBuysAFolderThatAllShareAndThatExpires) {
   EXPECT_EQ(get(slice).status, 403);
 }
 
+TEST_F(PastSite, ACrowdThatWaitsForBandwidthIsLookedAtOnlySoOften) {
+  ASSERT_EQ(get(slice_at(0s)).status, 200);
+  site.set_bandwidth(kLeastBandwidth);
+  std::multimap<Instant, int> due;
+  for (int i = 0; i < 2000; ++i) due.emplace(now, i);
+  int looks = 0;
+  for (const Instant end = now + 2s; due.begin()->first < end; ++looks) {
+    const auto next = due.extract(due.begin());
+    now = next.key();
+    due.emplace(now + ask(slice_at(0s), fan(next.mapped())).recheck, next.mapped());
+  }
+  EXPECT_LT(looks, 5000);
+}
+
 TEST_F(PastSite, AnEdgeDoesNotPassForAnOrigin) {
   ASSERT_EQ(get("head").status, 200);
   EXPECT_EQ(get("head", std::string{kOnlyOrigins}).status, 421);

@@ -262,6 +262,19 @@ TEST(HlsChunks, AnAbsenceThatEndsWithoutAPictureDoesNotCountAsAChunksLength) {
   EXPECT_EQ(listed_by(hls).back().target, 2);
 }
 
+TEST(HlsChunks, ALaterTermThatIsJoinedInMidGopIsNotGluedToTheOpenChunk) {
+  Hls hls;
+  Chunker origin;
+  for (int number = 0; number < 60; ++number) hls.add(marked(origin, picture(number, number % 25 == 0)));
+  Segment later = picture(7, false);
+  later.id += 2 * kTermSpan;
+  later.born += 10s;
+  hls.add(later);
+  hls.end();
+  EXPECT_EQ(pictures_in(hls), 60);
+  EXPECT_THAT(listed_by(hls).back().name, ::testing::HasSubstr("-"));
+}
+
 TEST(HlsChunks, AGapInTheAudioIsFilledWithSilenceThatDecodes) {
   for (const int channels : {1, 2, 6}) {
     CodedClip clip = encode_clip(fmt::format("-c:v libx264 -c:a aac -ac {}", channels), 6);

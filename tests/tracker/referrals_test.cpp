@@ -84,6 +84,17 @@ TEST_F(Referrals, MoveViewersToAnEdgeThatComesLater) {
   EXPECT_EQ(viewers_at(edge), 10);
 }
 
+TEST_F(Referrals, AJoinerThatCannotReachTheEdgeIsAdmittedToTheOriginsMesh) {
+  add_edge("out-of-reach", 1h);
+  join(3);
+  ASSERT_EQ(world_.tracker(0).tracker->audience().viewers, 0);
+  run_for(9s);
+  EXPECT_EQ(world_.tracker(0).tracker->audience().viewers, 3);
+  const auto referrals = world_.tracker(0).tracker->stats().referrals;
+  run_for(1min);
+  EXPECT_EQ(world_.tracker(0).tracker->stats().referrals, referrals);
+}
+
 TEST_F(Referrals, AListedEdgesViewersLeaveTheLinksTrackerAlone) {
   add_edge("good");
   join(10);

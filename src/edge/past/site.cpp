@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kBusyPeriod = 500ms;
 constexpr Duration kIdlePeriod = 2s;
 constexpr Duration kPeriodWhileOff = 20s;
+constexpr Duration kTurn = 1ms;
 constexpr Duration kWarnAfter = 5s;
 constexpr Duration kWarningPeriod = 5min;
 // A request for the head waits for a newer one than this.
@@ -104,7 +105,11 @@ http::Response Site::full(Instant now) {
         "fans who have rewound must wait, since live viewers leave too little of --upload-kbps. Raise that, "
         "or add an edge or a CDN");
   }
-  return later("this server is full");
+  // They take turns, so that a crowd costs the live streams' thread no more than a few do.
+  http::Response response = later("this server is full");
+  next_turn_ = std::clamp(next_turn_ + kTurn, now + response.recheck, now + response.hold);
+  response.recheck = next_turn_ - now;
+  return response;
 }
 
 http::Response Site::serve_head(Instant now) const {

@@ -49,6 +49,7 @@ class Site {
   bool is_drained_ = false;
   Instant joined_ = kNever;
   Instant full_since_ = kLongAgo;
+  Instant next_turn_ = kLongAgo;  // Of the requests that wait for bandwidth.
   Instant full_at_ = kLongAgo;
   Instant warned_ = kLongAgo;
 };

@@ -16,6 +16,8 @@ constexpr Duration kRestAfterFailure = 30s;
 // A server closes a connection that has been idle for 5 s.
 constexpr Duration kLongestIdle = 4s;
 
+// A server that starts after the End begins the next event.
+Duration rest_beside(const Head& head) { return head.ended ? kRestAfterFailure / 6 : kRestAfterFailure; }
 auto progress_of(const Head& head) { return std::pair{head.to, head.ended}; }
 
 class Upstream final : public Source {
@@ -33,7 +35,8 @@ class Upstream final : public Source {
     Answer best;
     for (const std::string& origin : origins()) {
       if (stop.stop_requested()) break;
-      if (best.head && failed_.contains(origin) && host_now() < failed_[origin] + kRestAfterFailure) continue;
+      if (best.head && failed_.contains(origin) && host_now() < failed_[origin] + rest_beside(*best.head))
+        continue;
       http::Client::Answer got = fetch(origin, folder, kHeadName, kHeadPatience, stop);
       if (got.status == 404 && !best.head) best.kind = Kind::kAbsent;
       const std::optional<Head> head = verify_head(channel_, got.body);
@@ -89,7 +92,7 @@ class Upstream final : public Source {
   }
 
   void open_cache() {
-    auto opened = DiskCache::open(options_.cache_folder, options_.cache_mb * 1'000'000);
+    auto opened = DiskCache::open(options_.cache_folder, options_.cache_mb * 1'000'000, options_.share);
     if (!opened)
       return warn(fmt::format("--rewind-cache: {}, so the past is kept only in memory", opened.error()));
     disk_ = std::move(*opened);

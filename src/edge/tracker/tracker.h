@@ -13,6 +13,7 @@
 #include "edge/tracker/load.h"
 #include "edge/tracker/roster.h"
 #include "edge/tracker/seat_registry.h"
+#include "edge/tracker/stranded.h"
 #include "edge/tracker/ticket_desk.h"
 #include "protocol/tracking/cookie_jar.h"
 #include "protocol/tracking/event_state.h"
@@ -203,6 +204,7 @@ class Tracker final : public Node {
   int room_ = 0;
   std::vector<Address> elsewhere_;
   tracking::Ledger::Voter shard_voter_;
+  tracking::Stranded stranded_;
   bool draining_ = false;
   std::array<std::optional<Address>, 3> newest_members_;
   TrackerStats stats_;

@@ -91,6 +91,7 @@ bool Tracker::refer(Instant now, const Address& from, const Request& request, Re
   } else {
     if (request.presence.relay || (is_member && !(reply.proven && moves_.take(now, 1, kMovesPerSecond))))
       return false;
+    if (reply.proven && !edges_.neighbors_of(now, "").empty() && stranded_.note(now, from)) return false;
     referral.shard = edges_.take_place(now);
     if (!referral.shard) return false;
     if (!from.browser) referral.others = edges_.draw_others(now, *referral.shard);

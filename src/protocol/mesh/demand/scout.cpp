@@ -74,6 +74,7 @@ void Scout::dial_edge(Instant now, const std::optional<Contact>& edge) {
 void Scout::keep_backup_edge(Instant now) {
   const auto backup = trackers_.backup_edge();
   neighbors_.set_backup_edge(backup ? std::optional{backup->id} : std::nullopt);
+  leave_dry_edge(now, backup ? neighbors_.find(backup->id) : nullptr);
   if (edge() == nullptr || !edge()->supplies() || edge_free_ == kNever) edge_free_ = now;
   if (now - edge_free_ < kShortLoan) return;
   needed_backup_ = now;
@@ -82,6 +83,17 @@ void Scout::keep_backup_edge(Instant now) {
   dialed_backup_ = now;
   trackers_.want_backup_edge(now);
   dial_edge(now, backup);
+}
+
+// An edge that has lost the origin still answers. It takes another to tell that from a pause of the event.
+void Scout::leave_dry_edge(Instant now, const Neighbor* backup) {
+  constexpr Duration kPatience = 2s;  // After a failover, edges find the new origin at different times.
+  const bool is_dry = edge() != nullptr && !edge()->has_stream() && !store_.flowing(now) &&
+                      backup != nullptr && backup->has_stream();
+  dry_since_ = is_dry ? std::min(dry_since_, now) : kNever;
+  if (!is_dry || now - dry_since_ < kPatience) return;
+  dry_since_ = kNever;
+  trackers_.move_to_backup(now);
 }
 
 void Scout::handle_lead(Instant now, const Neighbor& from, const wire::Lead& lead) {

@@ -25,6 +25,7 @@ class Scout {
   [[nodiscard]] wire::Lane neediest_lane(Instant now);
   void dial_edge(Instant now, const std::optional<Contact>& edge);
   void keep_backup_edge(Instant now);
+  void leave_dry_edge(Instant now, const Neighbor* backup);
   [[nodiscard]] const Neighbor* edge() const { return neighbors_.edge(); }
   void search(Instant now);
   void call_for_help(Instant now);
@@ -45,6 +46,7 @@ class Scout {
   Instant redialed_ = kLongAgo;
   Instant stood_by_ = kLongAgo;
   Instant edge_free_ = kNever;  // When it last took no lane from its edge.
+  Instant dry_since_ = kNever;
   Instant needed_backup_ = kLongAgo;
   Instant dialed_backup_ = kLongAgo;
   int searches_ = 0;

@@ -34,6 +34,12 @@ void TrackerClient::follow_referral(Instant now, TrackerSession& from, const Ref
   sessions_.back().ask_for_candidates();
 }
 
+void TrackerClient::move_to_backup(Instant now) {
+  if (!homing_ || backup() == nullptr || sessions_.empty() || leaving_) return;
+  follow_referral(now, sessions_.front(), {.shard = backup()->address()});
+  reschedule(now);
+}
+
 bool TrackerClient::take_edge_list(Instant now, const Address& shard, const EdgeList& list) {
   // The list speaks only for our home, and not for a shard that has sent us on to a listed one.
   if (!referrals_ || !referrals_->edge || referrals_->edge->address != shard ||

@@ -71,6 +71,8 @@ class TrackerClient {
   void keep_receipt(const Receipt& receipt);
   // A neighbor has the stream, so the tracker that led us to it has done its part.
   void note_stream_in_reach(Instant now);
+  // Our edge has no stream, and its backup has.
+  void move_to_backup(Instant now);
   // Of all that leaves our port, since it opens our NAT to that address.
   void note_sent(Instant now, const Address& to) { nat_.note_sent(now, to); }
   // Sends it once to each tracker that knows us.
