@@ -103,6 +103,17 @@ TEST(Crowd, IdleConnectionsGiveWayBeforeAStreamIsCutOrAVisitorRefused) {
   EXPECT_EQ(read_until(viewer, "x"), "x");
 }
 
+TEST(Crowd, ASiteThatHoardsStreamsDisplacesNoOtherSitesRequest) {
+  const auto handler = [](const Request&) { return Response{.stream = [](const auto&) {}}; };
+  Server server = *Server::start(Address::loopback(0), handler, {.is_public = true, .max_connections = 8});
+  std::vector<Fd> hoard(7);
+  for (Fd& each : hoard) read_until(each = ask(server, kRequest, 2), "\r\n\r\n");
+  const Fd visitor = ask(server, "");
+  EXPECT_EQ(read_until(ask(server, "", 2)), "");
+  send(visitor.get(), kRequest.data(), kRequest.size(), MSG_NOSIGNAL);
+  EXPECT_THAT(read_until(visitor, "\r\n\r\n"), HasSubstr("200"));
+}
+
 TEST(Server, NoCacheMayKeepARefusal) {
   Server server =
       *Server::start(Address::loopback(0), [](const Request&) { return not_found(); }, {.is_public = true});

@@ -127,9 +127,13 @@ void Worker::adopt(tcp::socket socket, const Address& caller) {
   asio::co_spawn(context_, converse(std::move(connection)), asio::detached);
 }
 
-// That site's own, or else the one that has waited longest for a request. Null if all are streams.
+// What gives way to that site in place of a stream, or null. While one site hoards places, it must not push
+// out the others' requests.
 Connection* Worker::idlest(const Address& site) const {
-  if (const auto own = places_.next_to_go_at(site, std::not_fn(&Connection::is_lasting))) return *own;
+  constexpr std::size_t kHousehold = 4;
+  const Address giver = places_.has_room_for(site) ? Address{(*places_.next_to_go())->caller().ip} : site;
+  if (const auto own = places_.next_to_go_at(giver, std::not_fn(&Connection::is_lasting))) return *own;
+  if (places_.most_held() > kHousehold) return nullptr;
   Connection* found = nullptr;
   for (Connection* each : connections_) {
     if (!each->is_lasting() && (found == nullptr || each->deadline() < found->deadline()) &&
