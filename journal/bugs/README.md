@@ -410,3 +410,13 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [A busy server lost the last audio of a WHIP publisher](whip-lost-its-last-audio.md)
 - [Short mutes by WHIP added up to a skew of almost a second](whip-short-mutes-added-up.md)
 - [The rewritten export refused recordings that 45bcb271 exported](whole-exports-failed-after-the-rewrite.md)
+- [A stop left a backlog, and the rungs' last pictures, behind](a-stop-left-input-behind.md)
+- [An edge told rewind's secret folder to whoever answered](edge-gave-the-secret-folder-away.md)
+- [The first End of a match that was only spooled took 15 s, and was 202](end-of-a-spooled-match-hung.md)
+- [FFmpeg hung after its WHIP session was dropped](ffmpeg-hung-after-a-whip-drop.md)
+- [Video that may be old passed for live without a word](forgiven-lag-was-silent.md)
+- [A full edge dropped those who watched](full-edge-dropped-those-who-watched.md)
+- [HLS audio was 404 after a reconnect with other language tags](hls-audio-vanished-with-its-tag.md)
+- [The lab could not fail a silent page, or a 21st neighbor](lab-could-not-fail-a-page-or-a-21st-neighbor.md)
+- [A whole export failed because a replaced term was won again](replaced-term-was-won-again.md)
+- [After both lines of the encoder had failed in turn, an export had sound out of order](sound-from-behind-a-gap.md)
