@@ -420,3 +420,5 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [The lab could not fail a silent page, or a 21st neighbor](lab-could-not-fail-a-page-or-a-21st-neighbor.md)
 - [A whole export failed because a replaced term was won again](replaced-term-was-won-again.md)
 - [After both lines of the encoder had failed in turn, an export had sound out of order](sound-from-behind-a-gap.md)
+- [An edge kept viewers that it could give no video](edges-kept-viewers-without-video.md)
+- [An edge glued the next event's video into the last one's chunk](next-event-was-glued-into-a-chunk.md)
