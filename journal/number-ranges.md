@@ -34,4 +34,4 @@ That primary now jumps to the present period when it hears of a higher number.
 ## What remains
 
 Ranges still meet if a server has missed exactly 48 terms for each period that has passed, and runs alone in a term that it knows only from copies, within the few minutes of the day that the other run's numbers cover.
-A server that hears nothing cannot lie above an unbounded number of failovers. It could keep to ranges of its own rank, which it would have to store. That is not built. The export fails where two events meet.
+A server that hears nothing cannot lie above an unbounded number of failovers. It now [keeps to ranges of its own rank](bugs/lone-server-entered-its-partners-range.md), if its folder has stored that. The export fails where two events meet.

@@ -82,9 +82,7 @@ Result<> judge(const Recording& recording, const ArchiveFlags& flags) {
     inform(fmt::format(
         "some video is stored twice, as after a failover; --segments {}-{} exports the unused copy", first,
         last));
-  std::vector<std::string> missing{recording.holes().begin(), recording.holes().end()};
-  if (recording.open_end()) missing.push_back(*recording.open_end());
-  return weigh("export", missing, flags);
+  return weigh("export", recording.missing(), flags);
 }
 
 Result<> print_takes(const Path& folder) {

@@ -4,6 +4,7 @@
 #include "origin/archive/evidence.h"
 #include "origin/archive/old_formats.h"
 #include "origin/chunk_mark_file.h"
+#include "origin/lone_term.h"
 #include "origin/origin_input.h"
 #include "origin/origin_port.h"
 #include "origin/recorder.h"
@@ -26,7 +27,8 @@ constexpr const char* kWhenFull =
 class OriginHost {
  public:
   OriginHost(const OriginOptions& options, const OriginConfig& config, UdpSocket& socket, EventLog& events,
-             Archive archive, KeyMark mark, KeeperThread& keeper, std::unique_ptr<standby::Driver> driver)
+             Archive archive, KeyMark mark, const Notes& notes, KeeperThread& keeper,
+             std::unique_ptr<standby::Driver> driver)
       : options_(options),
         events_(events),
         keeper_(keeper),
@@ -42,7 +44,7 @@ class OriginHost {
                    fresh_seed, input_),
         port_(publisher_.origin(), options, config),
         partnership_(driver_ ? &publisher_.join_partners(
-                                   host_now(), member_config(options, config, archive, mark),
+                                   host_now(), member_config(options, config, archive, mark, notes),
                                    standby::MemberId{Reader{fresh_seed()}.u64() | 1}, port_.node())
                              : nullptr),
         loop_(socket, driver_ ? *partnership_ : port_.node(),
@@ -53,8 +55,9 @@ class OriginHost {
   }
 
   Result<> run() {
+    if (driver_) store_rank(options_.data, partnership_->member().state()).or_else(warn);
     if (options_.on_started) options_.on_started();
-    while (stays_for_partners(host_now()) || !(origin().finished() || (is_dismissed_ && !loop_.stopping()))) {
+    while (stays_for_partners(host_now()) || !(is_finished() || (is_dismissed_ && !loop_.stopping()))) {
       publisher_.has_ended() || loop_.stopping() ? linger() : broadcast();
       // Whoever hears of it may stop us.
       if (!stays_for_partners(host_now())) tell_of_end();
@@ -75,6 +78,7 @@ class OriginHost {
 
  private:
   [[nodiscard]] Origin& origin() { return publisher_.origin(); }
+  [[nodiscard]] bool is_finished() { return origin().finished() || (driver_ && partnership_->finished()); }
   [[nodiscard]] bool may_rest() const { return options_.on_rest != nullptr; }
 
   void broadcast() {
@@ -112,7 +116,7 @@ class OriginHost {
     if (driver_) partnership_->member().rest();
     rests_ = true;
     options_.on_rest();
-    while (!loop_.stopping() || !origin().finished()) {
+    while (!loop_.stopping() || !is_finished()) {
       linger();
       port_.take_visits();
       if (ticker_.take(host_now())) take_stock();
@@ -291,6 +295,7 @@ class OriginHost {
   void tell_of_end() {
     if (!std::exchange(owes_word_of_end_, false)) return;
     Closing closing{.has_all = has_all_};
+    closing.met_all = !driver_ || (has_all_ && partnership_->member().have_all_closed());
     if (driver_) closing.newest = partnership_->member().newest_event();
     if (driver_ && partnership_->member().end_is_ordered()) closing.ordered = end_time();
     options_.on_ended(closing);
@@ -371,23 +376,27 @@ Result<> run_origin(const OriginOptions& options, OriginConfig config) {
   mark.serve(options.data);
   const HighWater water = high_water(*archive, mark);
   config.event.last_stored = water.time;
-  if (is_no_copy) config.event.last_moment = last_moment(options.data, *archive, mark);
-  config.event.last_number = std::max(water.number, read_notes(options.data).value_or(Notes{}).highest());
-  config.event.last_term = water.term;
+  config.event.last_moment = last_moment(options.data, *archive, mark, is_no_copy);
   config.event.key_is_new = mark.key_is_new();
   config.event.wall_clock = wall_clock();
   config.event.own_tracker = options.own_tracker;
   config.event.elected = !options.standby.partners.empty();
   convert_old_formats(options.data, archive->high_water(), mark.found(), config.event.elected);
   if (!config.event.elected) mark_alone(options.data).or_else(warn);
+  const auto term = config.event.elected ? water.term : claim_lone_term(options.data, water, wall_clock());
+  if (!term) return fail("{}", term.error());
+  config.event.last_term = *term;
+  const auto notes = read_notes(options.data);
+  if (!notes) return fail("{}", notes.error());
+  config.event.last_number = std::max(water.number, notes->highest());
   KeeperThread keeper{{options.data, options.retention, !config.event.elected, archive->high_water()}};
   auto driver = config.event.elected
                     ? standby::Driver::open(options.standby, config.event.key, options.listen, options.data,
                                             options.retention, keeper)
                     : nullptr;
   if (!driver) return fail("{}", driver.error());
-  return OriginHost{options,         config, *socket,           *events, std::move(*archive),
-                    std::move(mark), keeper, std::move(*driver)}
+  return OriginHost{options,         config, *socket, *events,           std::move(*archive),
+                    std::move(mark), *notes, keeper,  std::move(*driver)}
       .run();
 }
 

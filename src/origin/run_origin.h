@@ -4,6 +4,7 @@
 
 #include "edge/tracker/tracker.h"
 #include "origin/archive/retention.h"
+#include "origin/closing.h"
 #include "origin/failover/host/driver.h"
 #include "origin/status/holdup.h"
 #include "platform/os/system.h"
@@ -17,13 +18,6 @@ struct InputWait {
   bool waits_for_number = false;
   std::optional<Holdup> flaw;
   std::optional<std::string> ladder_refusal;  // Why some of its programs are no rungs.
-};
-
-// How a server's part in an event has ended.
-struct Closing {
-  std::optional<EventTime> ordered;  // By the organizer.
-  EventId newest;                    // The last event of which any server is known to have video.
-  bool has_all = true;               // No partner is known to have more of it.
 };
 
 struct OriginOptions {

@@ -12,11 +12,13 @@ HighWater high_water(const Archive& archive, const KeyMark& mark) {
   return water;
 }
 
-std::optional<EventTime> last_moment(const Path& data, const Archive& archive, const KeyMark& mark) {
+std::optional<EventTime> last_moment(const Path& data, const Archive& archive, const KeyMark& mark,
+                                     bool is_original) {
   const auto notes = read_notes(data);
   const auto ledger = read_ledger(data);
   const HighWater water = high_water(archive, mark);
-  if (!notes || !ledger || !water.time || water.number > archive.high_water().number) return std::nullopt;
+  const bool is_latest = water.number > archive.high_water().number ? mark.is_original() : is_original;
+  if (!notes || !ledger || !water.time || !is_latest) return std::nullopt;
   std::set<EventTime> times = births_of_kept(data);
   times.merge(notes->times_of_ends());
   times.insert({*water.time, (*ledger)[ledger->last_ordered()].ordered.value_or(EventTime{})});
@@ -35,7 +37,7 @@ LonePast lone_past(const Path& data, const Archive& archive, const KeyMark& mark
 }
 
 standby::MemberConfig member_config(const OriginOptions& options, const OriginConfig& config,
-                                    const Archive& archive, const KeyMark& mark) {
+                                    const Archive& archive, const KeyMark& mark, const Notes& notes) {
   const standby::Config& flags = options.standby;
   return {.key = config.event.key,
           .address =
@@ -45,7 +47,7 @@ standby::MemberConfig member_config(const OriginOptions& options, const OriginCo
           .even_if_unfit = flags.even_if_unfit,
           .stored{archive.high_water().number, archive.high_water().time.value_or(EventTime{}),
                   archive.high_water().event},
-          .notes = read_notes(options.data).value_or(Notes{}),
+          .notes = notes,
           .disk = disk_id(options.data),
           .disk_age = disk_age(options.data),
           .ended = mark.ended(),

@@ -98,7 +98,7 @@ describe("a pair", { concurrency: true }, () => {
     const reaches = (state, api, ...request) => until(`${request} gives ${state}`, async () => (await api.ok(...request)).state === state);
     await reaches("open", second, "GET", "events/1");
     pair.servers[1].child.kill("SIGSTOP");
-    await reaches("ended", first, "POST", "events/1/end");
+    await until("it has ended", async () => (await first.ask("POST", "events/1/end")).body.state === "ended");
     await reaches("open", first, "PUT", "events/2");
     await until("the first server has a term for it", async () => (await first.get("status")).standby.acting);
     pair.servers[1].child.kill("SIGCONT");

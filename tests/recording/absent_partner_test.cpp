@@ -1,8 +1,8 @@
 // An export fails while a partner that has not been heard may have what the recording lacks.
 
-#include "origin/api/export_trial.h"
 #include "origin/archive/evidence.h"
 #include "tests/recording/kept.h"
+#include "tests/recording/trial.h"
 
 namespace mixcast::testing {
 namespace {
@@ -18,11 +18,7 @@ class AbsentPartner : public Kept {
 
   void start_with_partners() const { ASSERT_TRUE(VouchFile::open(folder)); }
   [[nodiscard]] bool end_is_open() const { return Recording::open(folder)->open_end().has_value(); }
-  [[nodiscard]] api::ExportTrial::Holes holes_at_end() const {
-    for (api::ExportTrial trial{folder, 1};;) {
-      if (const auto found = trial.poll(*read_catalog(folder))) return *found;
-    }
-  }
+  [[nodiscard]] api::ExportTrial::Holes holes_at_end() const { return try_export(folder, 1); }
   void meet(NoteKind kind) const {
     const std::vector<Note> notes = read_notes(folder)->unsettled(kind);
     ASSERT_EQ(notes.size(), 1);
@@ -89,7 +85,7 @@ TEST_F(AbsentPartner, ItMayHaveGoneOnWhereAServerWithoutEtcdStops) {
   EXPECT_EQ(holes_at_end(), holes({.event = "1"}));
   meet(NoteKind::kCutOff);
   EXPECT_THAT(holes({.event = "1"}), IsEmpty());
-  EXPECT_FALSE(may_be_in_doubt(*read_catalog(folder), 1));
+  EXPECT_THAT(holes_at_end(), IsEmpty());
 }
 
 TEST_F(AbsentPartner, AFailoverWithoutAGapLeavesNoDoubtThoughTheEndComesLater) {
@@ -107,6 +103,33 @@ TEST_F(AbsentPartner, AnEndFindsTheGapInWhichAReplacedOriginMayHavePublished) {
   store(200, 300);
   end_at(300);
   EXPECT_THAT(holes_at_end(), ElementsAre(HasSubstr("may have published more after")));
+}
+
+// The partner falls silent at `since`, etcd forgets, and the stream has 200 frames.
+class LostEtcd : public AbsentPartner {
+ protected:
+  bool is_in_doubt(int since, NoteKind answer, int answered) {
+    fs::remove_all(folder);
+    last = term = 0;
+    store(0, 200);
+    const SegmentId number = (kShowBegins + since * kFrameTime).time_since_epoch() / 1ms;
+    EXPECT_TRUE(write_note(folder, NoteKind::kCutOff, number));
+    EXPECT_TRUE(
+        write_note(folder, {.kind = answer, .number = number, .time = kShowBegins + answered * kFrameTime}));
+    end_at(600);
+    return !holes_at_end().empty();
+  }
+};
+
+TEST_F(LostEtcd, APartnerWithANewDiskLeavesTheEndInDoubtOnlyIfTheStreamStoppedWithIt) {
+  EXPECT_FALSE(is_in_doubt(50, NoteKind::kBlank, 700));
+  EXPECT_TRUE(is_in_doubt(200, NoteKind::kBlank, 700));
+  EXPECT_FALSE(is_in_doubt(350, NoteKind::kBlank, 700));
+}
+
+TEST_F(LostEtcd, ASilentPartnerLeavesItInDoubtOnlyIfTheStreamStoppedBeforeEtcdWasBack) {
+  EXPECT_FALSE(is_in_doubt(50, NoteKind::kMet, 150));
+  EXPECT_TRUE(is_in_doubt(50, NoteKind::kMet, 300));
 }
 
 }  // namespace

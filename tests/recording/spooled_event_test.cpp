@@ -2,7 +2,9 @@
 
 #include "origin/archive/spooled_event.h"
 
+#include "origin/archive/retention.h"
 #include "tests/recording/kept.h"
+#include "tests/recording/trial.h"
 
 namespace mixcast::testing {
 namespace {
@@ -41,6 +43,27 @@ TEST_F(SpooledEvent, IsExportedByTheRecordingThatTheLedgerNames) {
 TEST_F(SpooledEvent, InputThatRunsOnAfterAnEndIsNone) {
   read(show, 0, 200);
   EXPECT_FALSE(second_has_input());
+}
+
+TEST_F(SpooledEvent, ItsEndHasNoHoleOnceItIsPruned) {
+  read(film({.encoder = 2}, 100), 0, 100, 8s);
+  ASSERT_TRUE(second_has_input());
+  store(show.cuts(show.starts[200], show.starts[300], 1min), Joint::kFollowsEnd);
+  for (const int from : {300, 400}) store(show.cuts(show.starts[from], show.starts[from + 100], 1min));
+  ASSERT_TRUE(prune_archive(folder, 0));
+  ASSERT_TRUE(files().empty());
+  for (const std::uint32_t recording : {1U, Ledger::kSpooledBase + 2})
+    EXPECT_THAT(try_export(folder, recording), ::testing::IsEmpty());
+}
+
+TEST_F(SpooledEvent, ItsEndHasAHoleIfItsInputIsLostButNotIfThatHasMadeRoom) {
+  read(film({.encoder = 2}, 100), 0, 100, 8s);
+  ASSERT_TRUE(second_has_input());
+  const Path file = files().at(0);
+  std::filesystem::remove(file);
+  EXPECT_FALSE(try_export(folder, Ledger::kSpooledBase + 2).empty());
+  give_up_kept(file, file);
+  EXPECT_THAT(try_export(folder, Ledger::kSpooledBase + 2), ::testing::IsEmpty());
 }
 
 }  // namespace

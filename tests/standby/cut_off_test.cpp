@@ -141,5 +141,25 @@ TEST(CutOff, SchedulesWithAnUnheardSuccessorBreakNoPromise) {
         << "mixcast-lab failover --count 1 --seed " << seed;
 }
 
+TEST(CutOff, AStreamThatOutlivesEtcdAndTheStandbysDiskEndsWithoutADoubt) {
+  for (const bool standby_returns : {false, true}) {
+    Show show;
+    show.open();
+    show.kill(kB);
+    show.swap_disk(kB, {});
+    show.run_for(1s);
+    show.restore_etcd({});
+    show.run_for(10s);
+    show.machine(kA).unfed = show.machine(kB).unfed = 1;
+    show.run_for(3s);
+    if (standby_returns) show.start(kB);
+    show.run_for(10s);
+    Disk disk = show.machine(kA).disk;
+    disk.notes.add(end_note(disk.segments.rbegin()->first, wall_clock_at(show.agenda.now()), {}));
+    ASSERT_TRUE(show.holds_every_frame(kA));
+    EXPECT_FALSE(has_holes(disk)) << standby_returns;
+  }
+}
+
 }  // namespace
 }  // namespace mixcast::lab::failover

@@ -483,5 +483,15 @@ TEST(Failover, ServersThatWronglyShareARankAreCaughtOutAndSettleOnOne) {
   EXPECT_THAT(show.status(kA).no_failover.value(), HasSubstr("disagree"));
 }
 
+TEST(Stop, APrimaryLeavesInSilenceAsAfterACrash) {
+  Show show;
+  show.open();
+  for (const Host host : {kA, kB}) {
+    Partnership& server = show.machine(host).server->partnership();
+    server.handle_stop(show.agenda.now());
+    EXPECT_EQ(server.finished(), host == kA);
+  }
+}
+
 }  // namespace
 }  // namespace mixcast::lab::failover

@@ -230,11 +230,28 @@ TEST_F(OriginRestart, WithATornLastRecord) {
   expect_archived(first);
 }
 
-TEST_F(OriginRestart, WithAnEmptyDiskAFreshTrackerAndEveryClockSetBackItWaitsAndSaysWhy) {
+TEST_F(OriginRestart, WithAnEmptyDiskAFreshTrackerAndEveryClockSetBackItGoesOnFromItsMark) {
   ASSERT_TRUE(run_until([&] { return !published().empty(); }));
   first.signal(SIGKILL);
   ASSERT_TRUE(first.wait());
   fs::remove_all(data);
+  const FakeClock clock;
+  clock.set("-1h");
+  tracker.emplace(lab::Command{"tracker", "--channel", channel, "--listen", tracker_address}, lab::Streams{},
+                  clock.wrapper());
+
+  Program& second = start_origin(clock.wrapper());
+  ASSERT_TRUE(run_until([&] { return !second.events("published").empty(); }));
+  EXPECT_GT(second.events("published")[0]["segment"], first.events("published").back()["segment"]);
+}
+
+TEST_F(OriginRestart, WithOnlyACopyOfItsMarkAndEveryClockSetBackItWaitsAndSaysWhy) {
+  ASSERT_TRUE(run_until([&] { return !published().empty(); }));
+  first.signal(SIGKILL);
+  ASSERT_TRUE(first.wait());
+  fs::remove_all(data);
+  fs::rename(scratch / "key.used", scratch / "old.used");
+  fs::copy(scratch / "old.used", scratch / "key.used");
   const FakeClock clock;
   clock.set("-1h");
   const lab::Command track{"tracker", "--channel", channel, "--listen", tracker_address};

@@ -2,8 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "origin/lone_term.h"
 #include "protocol/tracking/numbering.h"
-#include "tests/support/known_issue.h"
+#include "tests/support/scratch.h"
 #include "tests/tracker/harness.h"
 
 namespace mixcast::tracker_test {
@@ -69,14 +70,19 @@ TEST(LoneStart, WithoutPartnersWaitsUntilTheClockHasPassedItsNumbers) {
   EXPECT_EQ(host.origin->term(), 0);
 }
 
-// It knows term 2 from copies. The export fails where the two shows meet.
-TEST(KnownIssue, ALoneOriginThatHasMissed48TermsInADayEntersItsPartnersRange) {
+// It knows term 2 from copies. Its partner has all the even terms.
+TEST(Ranges, ALoneOriginThatHasMissed48TermsInADayKeepsOutOfItsPartners) {
+  const testing::Scratch scratch;
+  const Path data = scratch / "";
+  ASSERT_TRUE(store_rank(data, {.rank = 0, .servers = 2}));
+  EXPECT_EQ(claim_lone_term(data, {.term = 2, .time = kEpoch}, kEpoch), 2U);
   World world;
-  const Host& origin = world.add_origin({.last_term = 2});
+  const Host& origin = world.add_origin(
+      {.last_term = claim_lone_term(data, {.term = 2, .time = kEpoch - 25h}, kEpoch).value()});
   world.run_for(1s);
   const SegmentId range = origin.origin->first_segment().value() / kTermSpan;
   for (Term term = 1; term < 50; ++term) EXPECT_GT(range, number_limit(kEpoch - 25h, term) / kTermSpan);
-  known_issue([&] { EXPECT_NE(range, number_limit(kEpoch - 25h, 50) / kTermSpan); });
+  for (Term term = 2; term < 500; term += 2) EXPECT_NE(range, number_limit(kEpoch - 25h, term) / kTermSpan);
 }
 
 }  // namespace

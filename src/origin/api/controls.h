@@ -4,32 +4,11 @@
 
 #include "origin/api/event_store.h"
 #include "origin/api/ingest_remote.h"
+#include "origin/api/orders.h"
 #include "origin/api/settings_store.h"
 #include "origin/api/webhooks.h"
-#include "origin/failover/heartbeat.h"
 
 namespace mixcast::api {
-
-// What passes between the API and the origin's loop. Each order names the term that it is for,
-// so one that is late or repeated does nothing.
-class Orders {
- public:
-  void ask(standby::Request request, Term term) {
-    const std::scoped_lock lock{mutex_};
-    request_ = request;
-    term_ = term;
-  }
-  [[nodiscard]] standby::Request take_request(Term term) {
-    const std::scoped_lock lock{mutex_};
-    const standby::Request request = std::exchange(request_, standby::Request::kNone);
-    return term == term_ ? request : standby::Request::kNone;
-  }
-
- private:
-  mutable std::mutex mutex_;
-  standby::Request request_ = standby::Request::kNone;
-  Term term_ = 0;
-};
 
 // How far this server has come with its event.
 enum class Phase { kStarting, kOpen, kEnded };

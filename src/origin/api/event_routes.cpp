@@ -4,6 +4,9 @@
 namespace mixcast::api {
 namespace {
 
+// Just short of the time for which a request is held, so that a 202 tells how things stand by then.
+constexpr Duration kPatience = 14'500ms;
+
 bool is_unfinished(const Controls& controls, const Events& now, EventNumber id) {
   return id == controls.event && now.finished != id;
 }
@@ -37,12 +40,12 @@ bool has_ended(const Controls& controls, const Events& now, EventNumber id) {
 // Answers with the event once it `is_done`, or else with 202.
 EventStore::Done answer_once(const Controls& controls, EventNumber id, decltype(&has_ended) is_done,
                              std::function<void(Reply)> reply) {
-  const auto poll = [&controls, id, is_done] {
-    return is_done(controls, *controls.events->now(), id)
-               ? std::optional{answer(describe_event(controls, id))}
-               : std::nullopt;
-  };
-  return [&controls, id, poll, reply = std::move(reply)](const Outcome<>& outcome) {
+  return [&controls, id, is_done, reply = std::move(reply)](const Outcome<>& outcome) {
+    const auto poll = [&controls, id, is_done,
+                       until = host_now() + kPatience]() -> std::optional<http::Response> {
+      if (is_done(controls, *controls.events->now(), id)) return answer(describe_event(controls, id));
+      return host_now() < until ? std::nullopt : std::optional{answer(describe_event(controls, id), 202)};
+    };
     reply(outcome.map([&] { return await(poll, answer(describe_event(controls, id), 202)); }));
   };
 }

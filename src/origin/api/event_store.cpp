@@ -4,6 +4,7 @@
 
 #include "base/crypto/hex.h"
 #include "origin/archive/spooled_event.h"
+#include "platform/os/stop.h"
 
 namespace mixcast::api {
 namespace {
@@ -143,12 +144,11 @@ void EventStore::note(EventNumber event, const Ledger::Entry& facts) {
   published_ = std::make_shared<const Events>(std::move(next));
 }
 
-void EventStore::note_finished(EventNumber event, std::optional<EventTime> ordered, EventId newest,
-                               bool has_all) {
+void EventStore::note_finished(EventNumber event, const Closing& closing) {
   post([=, this] {
-    if (!events_.ledger[event].ordered) events_.ledger.add(event, {.ordered = ordered});
-    if (!has_all) std::ignore = sync();
-    finishing_.push_back({event, newest, has_all});
+    if (!events_.ledger[event].ordered) events_.ledger.add(event, {.ordered = closing.ordered});
+    if (!closing.has_all) std::ignore = sync();
+    finishing_.emplace_back(event, closing);
   });
 }
 
@@ -178,12 +178,13 @@ void EventStore::run(const std::stop_token& stop) {
   read_archive();
   for (std::unique_lock lock{mutex_};;) {
     const auto jobs = std::exchange(jobs_, {});
-    if (jobs.empty() && stop.stop_requested()) return;
+    if (jobs.empty() && stop.stop_requested() && !owes_verdict()) return;
     lock.unlock();
     for (const auto& job : jobs) job();
     tend();
     lock.lock();
-    posted_.wait_for(lock, stop, kPollPeriod, [&] { return !jobs_.empty(); });
+    posted_.wait_for(lock, owes_verdict() ? std::stop_token{} : stop, kPollPeriod,
+                     [&] { return !jobs_.empty(); });
   }
 }
 
@@ -219,10 +220,11 @@ void EventStore::read_archive() {
   Ledger next = events_.ledger;
   next.learn_from(*catalog);
   std::set<EventNumber> served;
-  for (const auto& [event, newest, has_all] : std::exchange(finishing_, {})) {
-    next.close(closed_ = event, *catalog, newest);
+  for (const auto& [event, closing] : std::exchange(finishing_, {})) {
+    next.close(closed_ = event, *catalog, closing.newest);
     served.insert(event);
-    if (has_all) held_.insert(event);
+    if (closing.has_all) held_.insert(event);
+    if (closing.met_all) unpublished_since_[event] = kLongAgo;
   }
   // Nobody adds video to an event once a later one has a primary.
   for (const auto& [event, before] : events_.ledger.events()) {
@@ -239,23 +241,45 @@ void EventStore::read_archive() {
 }
 
 // No server may have stored such an event's End, and its input would then open the next event.
-void EventStore::find_spooled(Ledger& ledger, const Catalog& catalog) const {
+void EventStore::find_spooled(Ledger& ledger, const Catalog& catalog) {
+  const Instant level = level_at_;
   for (const auto known = ledger.events(); const auto& [event, facts] : known) {
     if (!facts.recording || facts.recording->ordinal != 0) continue;
+    const Instant since = unpublished_since_.try_emplace(event, host_now()).first->second;
     const auto span = span_of(event, ledger, catalog);
-    if (!span || !has_spooled_input(config_.data, *span, catalog).or_else(warn).value_or(false)) continue;
-    if (!catalog.ended_between(span->end, span->end + kDatingDoubt))
-      write_note(config_.data, NoteKind::kTime, span->end.time_since_epoch() / 1ms).or_else(warn);
-    ledger.add(event, {.spooled = true});
+    const Result<bool> has_input = span ? has_spooled_input(config_.data, *span, catalog) : false;
+    if (!has_input) {
+      warn(has_input.error());
+    } else if (!span || !*has_input) {
+      ledger.add(event, {.empty = !etcd_ || level >= since});
+    } else {
+      if (!catalog.ended_between(span->end, span->end + kDatingDoubt))
+        write_note(config_.data, NoteKind::kTime, span->end.time_since_epoch() / 1ms).or_else(warn);
+      ledger.add(event, {.spooled = true});
+    }
   }
+}
+
+// "No video" speaks for every disk, and a silent partner may have had the only encoder.
+void EventStore::judge_empty(EventNumber event) {
+  if (events_.ledger[event].empty) {
+    events_.holes[event] = {};
+  } else if (host_now() - std::max(unpublished_since_[event], level_at_.load()) > kAbsence) {
+    events_.holes[event] = {"a partner may have input for this event, and has not been heard since its end"};
+  }
+}
+
+bool EventStore::owes_verdict() const {
+  return !stop_requested() && std::ranges::any_of(trials_, [&](const auto& each) {
+    return asked_.contains(each.first) && !each.second.has_verdict();
+  });
 }
 
 bool EventStore::is_held(EventId recording, Instant asked, const Catalog& catalog) const {
   const auto is_it = [&](const Catalog::Entry& each) { return each.id.ordinal == recording.ordinal; };
   const auto video = std::ranges::find_if(catalog.events(), is_it);
   const bool is_level = level_at_.load() > asked;
-  if (video == catalog.events().end())
-    return recording.ordinal == 0 || recording.ordinal > Ledger::kSpooledBase || is_level;
+  if (video == catalog.events().end()) return recording.ordinal > Ledger::kSpooledBase || is_level;
   return catalog.holds_all_of(*video) || (video->end && is_level);
 }
 
@@ -264,6 +288,10 @@ void EventStore::try_exports(const Catalog& catalog) {
   for (const auto& [event, since] : asked_) {
     if (!events_.ledger.is_closed(event)) continue;
     const EventId recording = events_.ledger.recording_of(event);
+    if (recording.ordinal == 0) {
+      judge_empty(event);
+      continue;
+    }
     if (!held_.contains(event) && !is_held(recording, since, catalog)) continue;
     held_.insert(event);
     ExportTrial& trial = trials_.try_emplace(event, config_.data, recording.ordinal).first->second;

@@ -9,6 +9,7 @@
 #include "origin/api/export_trial.h"
 #include "origin/api/refusal.h"
 #include "origin/archive/ledger.h"
+#include "origin/closing.h"
 #include "origin/failover/heartbeat.h"
 #include "origin/failover/host/etcd.h"
 
@@ -59,13 +60,13 @@ class EventStore {
   void note_opened(EventNumber event);
   // now() shows it at once.
   void note(EventNumber event, const Ledger::Entry& facts);
-  // This server is done with it. `newest`: as in Ledger::close(). `has_all`: it lacks nothing that a partner
-  // has.
-  void note_finished(EventNumber event, std::optional<EventTime> ordered, EventId newest, bool has_all);
+  // This server is done with it.
+  void note_finished(EventNumber event, const Closing& closing);
   void note_heard(const standby::Head& head);
   // This disk has all that its partners have. `in_office`: the event that a primary serves, or 0.
   void note_level(Instant now, EventNumber in_office);
-  // Waits for all that has been asked. Later requests are not carried out.
+  // Waits for all that has been asked, but for no export trial after a stop. Later requests are not carried
+  // out.
   void finish() { thread_ = {}; }
 
  private:
@@ -79,7 +80,9 @@ class EventStore {
   [[nodiscard]] bool has_unclosed_past() const;
   void read_archive();
   [[nodiscard]] bool is_held(EventId recording, Instant asked, const Catalog& catalog) const;
-  void find_spooled(Ledger& ledger, const Catalog& catalog) const;
+  void find_spooled(Ledger& ledger, const Catalog& catalog);
+  void judge_empty(EventNumber event);
+  [[nodiscard]] bool owes_verdict() const;
   void try_exports(const Catalog& catalog);
   Outcome<> exchange(Ledger& ledger);
   Outcome<> sync();
@@ -93,22 +96,19 @@ class EventStore {
   std::atomic<EventNumber> in_office_ = 0;
 
   // Only for the store's thread.
-  struct Finished {
-    EventNumber event = 0;
-    EventId newest;
-    bool has_all = false;
-  };
   std::optional<standby::Etcd> etcd_;
   Events events_;
   Ledger saved_;
   Ledger shared_;                      // As etcd last had it.
   std::optional<EventNumber> opened_;  // These two wait for the archive to be read.
-  std::vector<Finished> finishing_;
+  std::vector<std::pair<EventNumber, Closing>> finishing_;
   EventNumber closed_ = 0;                // By this process.
   std::map<EventNumber, Instant> asked_;  // Events whose End is not answered yet, and since when.
   std::set<EventNumber> held_;  // Closed ones of which no partner is known to have more than this disk.
   std::map<EventNumber, ExportTrial> trials_;
   std::set<EventNumber> seen_spooled_;
+  // Of events without a recording: what partners show from then on is all that they have.
+  std::map<EventNumber, Instant> unpublished_since_;
   bool has_opened_ = false;
   Instant next_reading_ = kLongAgo;
   Instant seen_level_ = kLongAgo;

@@ -2,7 +2,7 @@
 
 #include <sys/resource.h>
 
-#include "origin/archive/ledger.h"
+#include "origin/archive/spooled_event.h"
 #include "origin/export/recording.h"
 
 namespace mixcast::api {
@@ -11,30 +11,52 @@ namespace {
 constexpr int kNiceness = 10;  // The next event may be on air.
 constexpr int kPausePerRead = 10;
 
+// Retention goes by age, so it has taken all that is older than a pruned segment.
+bool has_retention_reached(const Path& data, std::uint32_t ordinal) {
+  const auto catalog = read_catalog(data);
+  const auto spooled = read_spooled_span(data, std::to_string(ordinal));
+  if (!catalog || !spooled) return false;
+  const std::optional<EventSpan>& span = *spooled;
+  const auto is_pruned = [&](SegmentId number) { return number != 0 && catalog->notes().is_pruned(number); };
+  const auto shows_it = [&](const StoredRun& run) {
+    if (span) return run.began > span->after && is_pruned(run.id.first);
+    const std::uint32_t its = catalog->events()[run.event].id.ordinal;
+    return (its >= ordinal && is_pruned(run.id.first)) || (its > ordinal && is_pruned(run.previous));
+  };
+  return std::ranges::any_of(catalog->runs(), shows_it) || (span && was_given_up(data, *span));
+}
+
 ExportTrial::Holes find_holes(const Path& data, std::uint32_t ordinal, const std::stop_token& stop) {
-  setpriority(PRIO_PROCESS, 0, kNiceness);
-  const auto recording = Recording::open(data, {.event = std::to_string(ordinal)}, stop);
-  if (!recording) return {recording.error()};
-  ExportTrial::Holes holes = recording->holes();
-  if (recording->open_end()) holes.insert(*recording->open_end());
-  return holes;
+  auto recording = Recording::open(data, {.event = std::to_string(ordinal)}, stop);
+  if (!recording)
+    return has_retention_reached(data, ordinal) ? ExportTrial::Holes{}
+                                                : ExportTrial::Holes{recording.error()};
+  const Result<> played = recording->play(
+      [&](const Segment&) { return stop.stop_requested() ? fail("the read was stopped") : Result<>{}; });
+  const std::vector<std::string> missing = played ? recording->missing() : std::vector{played.error()};
+  return {missing.begin(), missing.end()};
 }
 
 }  // namespace
 
 std::optional<ExportTrial::Holes> ExportTrial::poll(const Catalog& catalog) {
-  if (ordinal_ < Ledger::kSpooledBase && !may_be_in_doubt(catalog, ordinal_)) return Holes{};
-  const Instant now = host_now();
-  if (!reading_.valid() && now >= next_) {
-    began_ = now;
-    reading_ = std::async(std::launch::async, find_holes, data_, ordinal_, stop_.get_token());
+  const bool begins = !reading_.valid() && is_due(catalog.notes());
+  if (begins) {
+    notes_ = catalog.notes();
+    reading_ = std::async(std::launch::async, [this, began = host_now()] {
+      setpriority(PRIO_PROCESS, 0, kNiceness);
+      return Verdict{find_holes(data_, ordinal_, stop_.get_token()), host_now() - began, host_now()};
+    });
   }
-  // A short event needs no second call, which a server that is about to exit would not make.
-  if (reading_.valid() && reading_.wait_for(began_ == now ? 100ms : 0ms) == std::future_status::ready) {
-    holes_ = reading_.get();
-    next_ = now + std::max<Duration>(1s, kPausePerRead * (now - began_));
-  }
-  return holes_;
+  // A short event needs no second call.
+  if (reading_.valid() && reading_.wait_for(begins ? 100ms : 0ms) == std::future_status::ready)
+    last_ = reading_.get();
+  return last_ ? std::optional{last_->holes} : std::nullopt;
+}
+
+bool ExportTrial::is_due(const Notes& notes) const {
+  return !last_ || host_now() >= last_->at + std::max<Duration>(
+                                                 1s, (notes == notes_ ? kPausePerRead : 1) * last_->took);
 }
 
 }  // namespace mixcast::api

@@ -6,8 +6,8 @@
 
 namespace mixcast::api {
 
-// Finds out whether a doubt would fail the export of an ended event. That can take a read of the whole event,
-// which happens on a thread of its own.
+// Exports an ended event to nowhere, on a thread of its own, and so gives End the export's own verdict.
+// An event that retention has removed has no holes.
 class ExportTrial {
  public:
   using Holes = std::set<std::string>;  // In the export's words.
@@ -18,15 +18,23 @@ class ExportTrial {
 
   // Call it until it returns no holes, since a partner may settle them. Nothing while the first read lasts.
   [[nodiscard]] std::optional<Holes> poll(const Catalog& catalog);
+  [[nodiscard]] bool has_verdict() const { return last_.has_value(); }
 
  private:
+  struct Verdict {
+    Holes holes;
+    Duration took{};
+    Instant at;
+  };
+
+  [[nodiscard]] bool is_due(const Notes& notes) const;
+
   Path data_;
   std::uint32_t ordinal_;
-  std::optional<Holes> holes_;
-  Instant began_;
-  Instant next_ = kLongAgo;
+  std::optional<Verdict> last_;
+  Notes notes_;  // When the last read began.
   std::stop_source stop_;
-  std::future<Holes> reading_;
+  std::future<Verdict> reading_;
 };
 
 }  // namespace mixcast::api

@@ -115,12 +115,14 @@ bool VouchFile::probe() const {
 }
 
 // Inodes are used again, and not all file systems keep them.
-SegmentId disk_id(const Path& folder) {
-  const auto born = birth_of(folder / kLevel);
-  const Fd file{::open((folder / kLevel).c_str(), O_RDONLY | O_CLOEXEC)};
+SegmentId file_id(const Path& path) {
+  const auto born = birth_of(path);
+  const Fd file{::open(path.c_str(), O_RDONLY | O_CLOEXEC)};
   const std::uint64_t id = born ? born->time_since_epoch().count() : status_of(file).st_ino;
   return static_cast<SegmentId>(id % (1ULL << 48));
 }
+
+SegmentId disk_id(const Path& folder) { return file_id(folder / kLevel); }
 
 std::optional<Duration> disk_age(const Path& folder) {
   const auto born = birth_of(folder / kLevel);

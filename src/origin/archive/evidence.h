@@ -24,6 +24,8 @@ class VouchFile {
   Fd file_;
 };
 
+// Tells a file from any copy of it.
+[[nodiscard]] SegmentId file_id(const Path& path);
 // Tells a folder with partners from any copy of it, such as a backup that was put back. A snapshot of the
 // whole file system has the same.
 [[nodiscard]] SegmentId disk_id(const Path& folder);

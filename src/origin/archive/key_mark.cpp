@@ -6,6 +6,7 @@
 #include <sstream>
 
 #include "base/crypto/hex.h"
+#include "origin/archive/evidence.h"
 #include "origin/archive/key_file.h"
 
 namespace mixcast {
@@ -22,6 +23,7 @@ KeyMark::KeyMark(const Path& key_file, const ChannelId& channel)
   if (std::int64_t us = 0; fields >> us && us != 0) found_.time = EventTime{Duration{us}};
   fields >> found_.number >> found_.term >> ended_ >> lent_ >> found_.event.ordinal >> std::hex >>
       found_.event.random;
+  if (SegmentId id = 0; fields >> id) is_original_ = id == file_id(path_);
 }
 
 std::optional<KeyMark> KeyMark::beside(const Path& key_file) {
@@ -46,11 +48,12 @@ void KeyMark::advance(HighWater reached) {
   const bool first = !file_;
   if (!first && !*file_) return;
   if (first) file_.emplace(::open(path_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  if (first) id_ = file_id(path_);
   // Always as long, so that each covers the last.
   const std::string line =
-      fmt::format("{}{:020} {:015} {:010} {:015} {:d} {:010} {:016x}\n", prefix_,
+      fmt::format("{}{:020} {:015} {:010} {:015} {:d} {:010} {:016x} {:012x}\n", prefix_,
                   reached.time.value_or(EventTime{}).time_since_epoch().count(), reached.number, reached.term,
-                  ended_, lent_, reached.event.ordinal, reached.event.random);
+                  ended_, lent_, reached.event.ordinal, reached.event.random, id_);
   Disk disk;
   if (*file_ && disk.write(*file_, 0, Bytes{line.begin(), line.end()}) &&
       (!first || (disk.sync(*file_) && disk.sync_entry(path_))))

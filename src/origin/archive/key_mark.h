@@ -8,7 +8,7 @@
 namespace mixcast {
 
 // How far an event's numbers have come, kept beside its key in KEY.used. An origin cannot start without the
-// key, so this survives an archive that is lost or rolled back. Like the archive, it can only refute a clock.
+// key, so this survives an archive that is lost or rolled back. A copy of it can only refute a clock.
 // A key that has just been made has a mark too, which says that no number was ever used.
 class KeyMark {
  public:
@@ -30,6 +30,8 @@ class KeyMark {
   // A copy of a new key's mark does not count, since the original may have been used. Nor does one that we
   // could not overwrite.
   [[nodiscard]] bool key_is_new() const { return key_is_new_; }
+  // Whether it is the very file that an origin last wrote, and no copy that may be old.
+  [[nodiscard]] bool is_original() const { return is_original_; }
   // For the key's maker. Where it cannot write, the key only counts as one whose mark is lost.
   void declare_new() const;
   // Call it before publishing. Only a run's first mark is synced: the others survive a kill, but a power cut
@@ -46,8 +48,10 @@ class KeyMark {
   HighWater found_;
   SegmentId ended_ = 0;
   bool key_is_new_ = false;
+  bool is_original_ = false;
   bool lent_ = false;
   std::optional<Fd> file_;
+  SegmentId id_ = 0;  // Of that file.
 };
 
 }  // namespace mixcast

@@ -22,6 +22,7 @@ class Ledger {
     std::uint32_t inherited = 0;       // The ordinal of video that is this event's, but does not name it.
     std::optional<EventId> recording;  // Once it is closed. The ordinal is 0 if none was published.
     bool spooled = false;              // It was closed so, and yet a server had input for it.
+    bool empty = false;                // It was closed so, and no server had any, as all have shown.
 
     bool operator==(const Entry&) const = default;
   };

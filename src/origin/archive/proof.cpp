@@ -349,7 +349,7 @@ class Proof {
     const EventTime until = note.time != EventTime{} ? note.time : kForEver;
     const std::size_t index = event_at(since);
     if (index == events_.size() || events_[index].began > until + kMostSkew) return;
-    if (note.time == EventTime{} || note.kind == NoteKind::kBlank) check_tail(index, until);
+    if (note.time == EventTime{} || note.kind == NoteKind::kBlank) check_tail(index, note);
     if (notes_.of_terms.contains({NoteKind::kBlind, note.number})) {
       add_gaps_until_end(index, clip_at(index, since - kLongestKept - kMostSkew), until);
       return;
@@ -359,9 +359,18 @@ class Proof {
     add_gaps_until_end(index, std::max(earliest, clip_at(index, since - kMostSkew)), until);
   }
 
-  // etcd has not said that no other origin was elected, so one may have gone on from where our stream stops.
-  void check_tail(std::size_t event, EventTime until) {
+  // Until etcd had this server as the holder again, another may have gone on from where our stream stops.
+  // A partner that has lost its disk will never tell. Then, as with a replaced origin, only a stream that
+  // stopped together with the contact is taken to have stopped early.
+  void check_tail(std::size_t event, const Note& doubt) {
     if (of_events_[event].empty()) return;
+    const Duration apart = std::chrono::abs(reach_of(event) - EventTime{doubt.number * 1ms});
+    if (doubt.kind == NoteKind::kBlank && apart > 2 * kDatingDoubt) return;
+    EventTime until = doubt.time != EventTime{} ? doubt.time : kForEver;
+    for (const Note& each : notes_.of_terms) {
+      if (each.kind == NoteKind::kMet && each.number == doubt.number && each.time != EventTime{})
+        until = std::min(until, each.time);
+    }
     const auto& end = events_[event].end;
     const EventTime over = end                      ? end->time.value_or(EventTime{})
                            : began_alone(event + 1) ? kForEver
@@ -383,28 +392,6 @@ class Proof {
 
 std::set<Doubt> find_doubts(const Catalog& catalog, const EditList& list) {
   return Proof{catalog, list}.find();
-}
-
-// It judges the worst edit list that those runs can have: no spare, and a gap before each clip.
-bool may_be_in_doubt(const Catalog& catalog, std::uint32_t ordinal) {
-  std::multimap<std::pair<std::size_t, EventTime>, const StoredRun*> runs;
-  std::set<EventSlot> slots;
-  for (const StoredRun& run : catalog.runs()) {
-    if (!run.is_gone()) runs.emplace(std::pair{run.event, run.began}, &run);
-    if (catalog.events()[run.event].id.ordinal != ordinal) continue;
-    if (!run.is_gone() && (!catalog.events()[run.event].end || catalog.overruns(run.last, run.last_born)))
-      return true;
-    slots.insert({slot_of(run.event) - 1, slot_of(run.event)});
-  }
-  EditList worst;
-  for (const auto& [place, run] : runs) {
-    worst.clips.push_back({.segment = run->first, .born = run->began});
-    worst.clips.push_back({.segment = run->last, .born = run->last_born});
-  }
-  while (worst.gaps.size() < worst.clips.size()) worst.gaps.push_back(worst.gaps.size());
-  return std::ranges::any_of(find_doubts(catalog, worst), [&](const Doubt& doubt) {
-    return !doubt.is_excused() && slots.contains(doubt.slot);
-  });
 }
 
 bool end_is_in_doubt(const Catalog& catalog, const Evidence& evidence) {

@@ -34,9 +34,6 @@ struct Doubt {
 // some of the events, and then only the doubts in their slots count. It owns no file or clock.
 [[nodiscard]] std::set<Doubt> find_doubts(const Catalog& catalog, const EditList& list);
 
-// False if the event with that ordinal has no doubt, whatever its segments hold. So none need be read.
-[[nodiscard]] bool may_be_in_doubt(const Catalog& catalog, std::uint32_t ordinal);
-
 // Whether a partner may have published beyond the newest segment.
 [[nodiscard]] bool end_is_in_doubt(const Catalog& catalog, const Evidence& evidence);
 

@@ -47,4 +47,14 @@ Result<bool> has_spooled_input(const Path& data, const EventSpan& span, const Ca
       [&](const std::set<Path>& files) { return std::ranges::any_of(by_writer(files), is_of_event); });
 }
 
+bool was_given_up(const Path& data, const EventSpan& span) {
+  auto files = list_owed(data);
+  if (!files) return false;
+  std::erase_if(*files, [&](const Path& file) {
+    const Held held = read_held(file).value_or(Held{});
+    return held.last.born <= span.after || held.first.born > span.end;
+  });
+  return !files->empty() && std::ranges::all_of(*files, was_pruned);
+}
+
 }  // namespace mixcast

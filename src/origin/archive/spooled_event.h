@@ -21,5 +21,7 @@ Result<std::optional<EventSpan>> read_spooled_span(const Path& data, const std::
 
 // Input that has only run on from the event before does not count.
 Result<bool> has_spooled_input(const Path& data, const EventSpan& span, const Catalog& catalog);
+// Whether there was such input, and all of it has made room for newer input.
+[[nodiscard]] bool was_given_up(const Path& data, const EventSpan& span);
 
 }  // namespace mixcast

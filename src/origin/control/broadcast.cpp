@@ -75,7 +75,7 @@ class Director {
 
  private:
   void connect_standby(OriginOptions& origin) {
-    origin.take_request = [&](Term term) { return controls_.orders.take_request(term); };
+    origin.take_request = [&](Term term) { return controls_.orders.take_request(host_now(), term); };
     origin.api_progress = [&] { return standby::ApiProgress{controls_.store->now()->settings.key_version}; };
     origin.on_standing = [&](const Horizon& horizon, bool partner_acts) {
       page_.set_horizon(horizon);

@@ -92,7 +92,7 @@ void Station::note_on_air() {
 void Station::note_end(const Closing& closing) {
   controls_.phase = api::Phase::kEnded;
   if (!options_.origin.standby.partners.empty()) ended_at_ = host_now();
-  controls_.events->note_finished(seat_.event(), closing.ordered, closing.newest, closing.has_all);
+  controls_.events->note_finished(seat_.event(), closing);
 }
 
 // Partners give the message one id, so that a receiver takes it once.

@@ -391,6 +391,12 @@ Result<> Recording::play(const SegmentVisitor& visit, joiner::Stamps stamps) {
   return finished;
 }
 
+std::vector<std::string> Recording::missing() const {
+  std::vector<std::string> all{holes_.begin(), holes_.end()};
+  if (open_end_) all.push_back(*open_end_);
+  return all;
+}
+
 Result<> prune_recording(const Path& folder, std::uint64_t keep_bytes) {
   note_ordinals(folder);
   return prune_archive(folder, keep_bytes, Zeros::kLeaveOut);

@@ -29,6 +29,8 @@ class Recording {
   [[nodiscard]] const std::set<std::string>& holes() const { return holes_; }
   // Likewise, if nothing proves that the recording reaches the end of what was published.
   [[nodiscard]] const std::optional<std::string>& open_end() const { return open_end_; }
+  // Both of those. After play(), the export succeeds just if there is none.
+  [[nodiscard]] std::vector<std::string> missing() const;
   // What the organizer should know, though nothing that was asked for is known to be missing.
   [[nodiscard]] const std::vector<std::string>& remarks() const { return remarks_; }
   // After play(): where video had been lost before the origin got it. That is no hole in what was published.

@@ -242,6 +242,13 @@ const Partner* Member::ender(Instant now, bool any) const {
   });
 }
 
+bool Member::have_all_closed() const {
+  return std::ranges::all_of(partners_.all(), [&](const Partner& each) {
+    return each.state.wants_end && !each.state.expects_input && each.state.input_span == 0s &&
+           each.state.head.event == serving_.head.event;
+  });
+}
+
 bool Member::partner_has_input(Instant since) const {
   return std::ranges::any_of(partners_.all(), [&](const Partner& each) {
     return each.answered >= since && each.state.expects_input && each.serves(serving_.head.event);

@@ -56,6 +56,8 @@ class Member {
   // A partner that has ended the event since this member started, or with `any` before that too. Or null.
   // One whose input has ended does not count while ours may go on.
   [[nodiscard]] const Partner* ender(Instant now, bool any = false) const;
+  // Whether every partner has taken part in the event's end, and had no input left to publish.
+  [[nodiscard]] bool have_all_closed() const;
   // Whether a partner that has answered since then may get more input.
   [[nodiscard]] bool partner_has_input(Instant since) const;
 

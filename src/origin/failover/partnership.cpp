@@ -45,6 +45,13 @@ void Partnership::handle_wakeup(Instant now) {
   if (now >= inner_.next_wakeup()) inner_.handle_wakeup(now);
 }
 
+// The roots look for a successor when their origin falls silent, and a standby takes over when they call it.
+// After a goodbye both would wait for the roots' next turn at the trackers.
+void Partnership::handle_stop(Instant now) {
+  has_left_ = acting();
+  if (!has_left_) inner_.handle_stop(now);
+}
+
 std::optional<Transmit> Partnership::poll_transmit(Instant now, ByteSpan buffer) {
   const auto heartbeat = member_.poll_transmit(now, buffer);
   if (!heartbeat) return inner_.poll_transmit(now, buffer);

@@ -23,10 +23,10 @@ class Partnership final : public Node {
 
   void handle_datagram(Instant now, const Datagram& datagram) override;
   void handle_wakeup(Instant now) override;
-  void handle_stop(Instant now) override { inner_.handle_stop(now); }
+  void handle_stop(Instant now) override;
   [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer) override;
   [[nodiscard]] Instant next_wakeup() const override { return std::min(inner_.next_wakeup(), next_tick_); }
-  [[nodiscard]] bool finished() const override { return inner_.finished(); }
+  [[nodiscard]] bool finished() const override { return has_left_ || inner_.finished(); }
 
   void align_timestamps(Cut& cut) { feed_.align_timestamps(cut); }
   // Only while !has_cut(): an acting origin that cannot keep up leaves its input where it is bounded.
@@ -125,6 +125,7 @@ class Partnership final : public Node {
   bool noted_terms_ahead_ = false;
   Instant ended_at_ = kLongAgo;
   bool told_of_wait_ = false;
+  bool has_left_ = false;
   std::deque<std::string> news_;
 };
 

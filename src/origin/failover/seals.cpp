@@ -53,6 +53,19 @@ void settle(const Seals::View& view, Copier& copier) {
   }
 }
 
+// etcd has us as the holder, so nobody is elected unheard from now on. A kMet with a time voids nothing.
+void note_office(const Seals::View& view, Copier& copier) {
+  const Notes& notes = copier.shelf().notes();
+  for (const Note& note : notes.cuts_off()) {
+    const auto says_so = [&](const Note& each) {
+      return each.kind == NoteKind::kMet && each.number == note.number;
+    };
+    if (note.time == EventTime{} && !copier.has_unstored(NoteKind::kMet) &&
+        std::ranges::none_of(notes.of_terms, says_so))
+      copier.note_term(about(NoteKind::kMet, {note.number, *view.clock}, 0));
+  }
+}
+
 }  // namespace
 
 void Seals::advance(const View& view) {
@@ -237,6 +250,8 @@ void Seals::watch_contact(const View& view) {
   if (view.own.role == Role::kDeposed && is_alone && notes().cuts_off().empty() &&
       !copier_.has_unstored(NoteKind::kCutOff))
     note_cut_off(since);
+  if (view.own.role == Role::kActing && !is_silent && record.term == view.own.term)
+    note_office(view, copier_);
   if (!view.completeness.is_level_with_all()) return;
   until_etcd_answers_.reset();
   settle(view, copier_);

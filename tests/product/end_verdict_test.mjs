@@ -1,0 +1,72 @@
+// End answers 200 just when this server's export of the event succeeds.
+import assert from "node:assert/strict";
+import { readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { describe } from "node:test";
+
+import { ended, story } from "./day.mjs";
+import { sleep, until } from "./harness.mjs";
+
+// Resolves to End's answer, once it has a verdict.
+const verdict = (api, event) =>
+  until("End has a verdict", async () => {
+    const answer = await api.ask("POST", `events/${event}/end`);
+    return (answer.status === 200 || answer.body.holes) && answer;
+  });
+
+describe("End", { concurrency: true }, () => {
+  story("is not confirmed for a match whose video is damaged", async (day, show) => {
+    await day.startAlone();
+    await day.play(1, 0);
+    const data = join(show.folder, "data0");
+    const chunk = await until("it is stored", () => {
+      const file = join(data, readdirSync(data).find((name) => name.endsWith(".chunk")));
+      return readFileSync(file).subarray(60_000).some((byte) => byte) && file;
+    });
+    writeFileSync(chunk, readFileSync(chunk).subarray(0, 40_000).fill(7, 39_000), { flag: "r+" });
+    assert.equal((await verdict(day.apis[0], 1)).status, 202);
+    assert.equal(await show.mixcast("archive", "export", "--data", data, "--event", 1, "--out", "part.ts").exited, 1);
+  });
+
+  story("does not call a match empty while a silent partner may have it", async (day) => {
+    await day.start(0, 1);
+    const [primary, standby] = await day.elected();
+    await day.ask(standby, "GET", "events/1");
+    day.pair.etcd.child.kill("SIGSTOP");
+    await day.pair.servers[primary].stop("SIGKILL");
+    await day.play(1, standby);
+    await day.pair.servers[standby].stop();
+    day.pair.etcd.child.kill("SIGCONT");
+    await day.start(primary);
+    assert.equal((await verdict(day.apis[primary], 1)).status, 202);
+    await day.start(standby);
+    assert.deepEqual(await day.ask(primary, "POST", "events/1/end"), ended(1, 1_000_001));
+    await day.expectExport(primary, 1_000_001, 1);
+  });
+
+  story("of an empty match stays confirmed without the partner", async (day) => {
+    await day.start(0, 1);
+    await day.elected();
+    assert.deepEqual(await day.ask(0, "POST", "events/1/end"), ended(1, null));
+    await Promise.all(day.pair.servers.map((server) => server.stop()));
+    await day.start(0);
+    assert.deepEqual(await day.ask(0, "POST", "events/1/end"), ended(1, null));
+  });
+
+  story("is confirmed for a whole match after etcd and the standby's disk were lost", async (day, show) => {
+    await day.start(0, 1);
+    const [primary, standby] = await day.elected();
+    await day.play(1, primary);
+    await sleep(4000);
+    await Promise.all([day.pair.etcd, day.pair.servers[standby]].map((each) => each.stop("SIGKILL")));
+    for (const folder of ["etcd", `data${standby}`]) rmSync(join(show.folder, folder), { recursive: true });
+    day.pair.startEtcd();
+    await sleep(4000);
+    await day.start(standby);
+    await day.ask(standby, "GET", "events/1");
+    for (const index of [primary, standby]) {
+      assert.deepEqual(await day.ask(index, "POST", "events/1/end"), ended(1, 1));
+      await day.expectExport(index, 1, 1);
+    }
+  });
+});
