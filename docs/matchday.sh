@@ -27,8 +27,10 @@ reach() {
   done
 }
 
-while read -r video title; do
-  id=$(ask "$1" GET status | jq '.event | if .state == "ended" then .id + 1 else .id end')
+while read -r video title || [[ $video ]]; do
+  title=${title%$'\r'} video=${video%$'\r'}
+  [[ $video ]] || continue
+  while id=$(ask "$1" GET status | jq '.event | if .state == "ended" then .id + 1 else .id end') || exit; ((id == 0)); do sleep 1; done
   ask "$1" PATCH page "$(jq -n --arg title "$title" '{$title}')" >/dev/null
   reach PUT "events/$id"
 

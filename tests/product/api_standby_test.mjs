@@ -77,6 +77,7 @@ describe("a pair", { concurrency: true }, () => {
     show.ffmpeg(`-re -i clip.ts -c copy -f flv rtmp://${pair.hosts[1]}:1935/live/the-old-stream-key`);
     await until("the encoder is on", async () => (await second.get("encoders")).encoders.length === 1);
     for (const path of ["stream-key", "events", "events/1"]) assert.equal(await second.refusal("GET", path), "etcd_unavailable");
+    assert.deepEqual((await second.get("status")).event, { id: 0, state: "starting", recording: null });
     pair.etcd.child.kill("SIGCONT");
     await until("the encoder is dropped", async () => (await second.get("encoders")).encoders.length === 0, 20);
   });

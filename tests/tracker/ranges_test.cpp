@@ -64,7 +64,7 @@ TEST(LoneStart, WithoutPartnersWaitsUntilTheClockHasPassedItsNumbers) {
   const Host& host = world.add_origin({.last_stored = kEpoch - 1h, .last_number = last});
   world.run_for(4s);
   EXPECT_FALSE(host.origin->first_segment());
-  EXPECT_THAT(host.warnings, testing::Contains(testing::HasSubstr("clocks are behind")));
+  EXPECT_THAT(host.warnings, ::testing::Contains(::testing::HasSubstr("clocks are behind")));
   world.run_for(2s);
   EXPECT_GT(host.origin->first_segment(), last);
   EXPECT_EQ(host.origin->term(), 0);

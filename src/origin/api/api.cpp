@@ -11,13 +11,25 @@
 namespace mixcast::api {
 namespace {
 
+// A server that has just started learns its event with its first call to etcd.
+http::Response answer_status(const Call& call, std::size_t samples) {
+  const auto poll = [&controls = call.controls, &status = call.status,
+                     samples]() -> std::optional<http::Response> {
+    if (controls.event == 0 && !controls.events->now()->was_cut_off) return std::nullopt;
+    return answer(describe_status(controls, status, samples));
+  };
+  auto at_once = poll();
+  return at_once ? std::move(*at_once)
+                 : await(poll, answer(describe_status(call.controls, call.status, samples)));
+}
+
 Reply get_status(const Call& call) {
   static const std::regex query{R"(samples=(\d{1,4}))"};
   std::smatch samples;
-  if (call.request.query.empty()) return answer(describe_status(call, 1));
+  if (call.request.query.empty()) return answer_status(call, 1);
   if (!std::regex_match(call.request.query, samples, query))
     return refuse(400, "invalid_value", "the only parameter is samples, a number of seconds below 10000");
-  return answer(describe_status(call, std::stoul(samples[1])));
+  return answer_status(call, std::stoul(samples[1]));
 }
 
 struct Route {
@@ -102,22 +114,23 @@ http::Response respond(Call call, const std::string& token) {
   return refusal_with("Allow", allowed, refuse(405, "wrong_method", "this path takes {}", allowed));
 }
 
-json describe_status(const Call& call, std::size_t samples) {
+json describe_status(const Controls& controls, const json& shown, std::size_t samples) {
   json status;
-  for (const auto& member : call.status.items()) {
+  for (const auto& member : shown.items()) {
     if (member.key() != "samples") status[member.key()] = member.value();
   }
-  const json& all = call.status.at("samples");
+  const json& all = shown.at("samples");
   status["samples"] = json::array_t(all.end() - static_cast<int>(std::min(samples, all.size())), all.end());
-  const auto now = call.controls.store->now();
-  status["event"] = describe_event(call.controls, shown_event(call.controls));
+  const auto now = controls.store->now();
+  status["event"] = describe_event(controls, shown_event(controls));
   if (status["event"]["state"] == "starting") {
     status.update({{"state", "waiting"}, {"badge", "Starting"}});
     status.erase("standby");
   }
-  status["offers_next"] = call.controls.has_next_event && status["event"]["state"] == "ended";
+  if (controls.event == 0) status["event"] = {{"id", 0}, {"state", "starting"}, {"recording", nullptr}};
+  status["offers_next"] = controls.has_next_event && status["event"]["state"] == "ended";
   status["page"] = describe_page(*now);
-  status["distribution"]["edges"] = describe_edges(call.status, *now);
+  status["distribution"]["edges"] = describe_edges(shown, *now);
   return status;
 }
 

@@ -22,6 +22,7 @@ struct Call {
 // For a path under /api/.
 [[nodiscard]] http::Response respond(Call call, const std::string& token);
 // The answer to GET status, with so many of the latest samples.
-[[nodiscard]] nlohmann::json describe_status(const Call& call, std::size_t samples);
+[[nodiscard]] nlohmann::json describe_status(const Controls& controls, const nlohmann::json& shown,
+                                             std::size_t samples);
 
 }  // namespace mixcast::api

@@ -116,6 +116,8 @@ void EventStore::order_end(EventNumber event, EventTime time, Done done) {
     if (!events_.is_complete || event > ledger.newest()) {
       if (const Outcome<> synced = sync(); !synced) return done(synced);
     }
+    // The server would take this End for one from before its start, and open the next event.
+    if (!has_opened_) return void(early_ends_.emplace_back([=, this] { order_end(event, time, done); }));
     const EventNumber newest = newest_event();
     if (event != newest && !ledger.events().contains(event)) return done(no_such_event(event, newest));
     if (event == newest) events_.ledger.add(event, {.ordered = time});
@@ -131,6 +133,7 @@ void EventStore::note_opened(EventNumber event) {
     events_.ledger.add(event, {});
     opened_ = event;
     has_opened_ = true;
+    for (const auto& repeat : std::exchange(early_ends_, {})) repeat();
     read_archive();
   });
 }

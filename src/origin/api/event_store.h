@@ -110,6 +110,7 @@ class EventStore {
   // Of events without a recording: what partners show from then on is all that they have.
   std::map<EventNumber, Instant> unpublished_since_;
   bool has_opened_ = false;
+  std::vector<std::function<void()>> early_ends_;  // They wait for that.
   Instant next_reading_ = kLongAgo;
   Instant seen_level_ = kLongAgo;
   std::string complaint_;

@@ -7,11 +7,12 @@
 namespace mixcast::api {
 
 // What passes between the API and the origin's loop. Each order names the term that it is for, and lapses
-// unless the loop takes it at once. So one that is late or repeated does nothing.
+// unless the loop takes it soon. So one that is late or repeated does nothing.
 class Orders {
  public:
   // The loop turns a hundred times a second.
   static constexpr Duration kLongestTurn = 1s;
+  static constexpr Duration kLife = 4s;
 
   void ask(Instant now, standby::Request request, Term term) {
     const std::scoped_lock lock{mutex_};
@@ -23,7 +24,7 @@ class Orders {
     const bool is_new_term = std::exchange(term_, term) != term;
     if (std::exchange(turned_, now) < now - kLongestTurn || is_new_term) steady_since_ = now;
     const Order order = std::exchange(order_, {});
-    return order.term == term && order.asked >= now - kLongestTurn ? order.request : standby::Request::kNone;
+    return order.term == term && order.asked >= now - kLife ? order.request : standby::Request::kNone;
   }
   // Whether the loop has run in that term all the time. Otherwise nothing proves that an order had no effect.
   [[nodiscard]] bool has_kept_term(Term term, Instant from, Instant now) const {

@@ -89,7 +89,8 @@ struct ControlRoom::Site {
     if (name == "preview.ts")
       return {.type = "video/mp2t", .stream = [this](auto page) { preview.add_page(host_now(), page); }};
     // These two are for scripts that are older than the API.
-    if (name == "status.json") return api::answer(api::describe_status(call, kMaxSamples));
+    if (name == "status.json")
+      return api::answer(api::describe_status(call.controls, call.status, kMaxSamples));
     if (name == "end" && request.method == "POST") {
       controls.events->note(api::newest_event(controls, *controls.events->now()),
                             {.ordered = wall_clock() + controls.clock_offset.load()});
