@@ -22,18 +22,24 @@ export async function runDay(show, { apis, folders, hue, seconds, during }) {
   const script = show.run(SCRIPT, apis.map(({ root }) => root), { env: { ...process.env, TOKEN: apis[0].token, no_proxy: "*" } });
   const titleOf = (match) => `Match ${match}: "A" & $B`;
   script.child.stdin.end(MATCHES.map((match) => `${match}.flv ${titleOf(match)}\n`).join(""));
-  for (const match of MATCHES) {
-    await receiver.hears(`${match} event.on_air`);
-    for (const api of apis) if (match > 1) await api.ok("POST", `events/${match - 1}/end`);
-    await during?.(match);
-    await until(`match ${match} has ended`, () => script.out.includes(`${match} ${titleOf(match)}\n`));
+  const expectExports = async (match) => {
     for (const data of folders) {
       const out = `${data}-${match}.mkv`;
       await succeeds(show.mixcast("archive", "export", "--data", data, "--event", match, "--out", out));
       assert.equal(sent[match - 1].video.length, 30 * seconds);
       assert.deepEqual(await show.decode(out), sent[match - 1], out);
     }
+  };
+  const exports = [];
+  for (const match of MATCHES) {
+    await receiver.hears(`${match} event.on_air`);
+    for (const api of apis) if (match > 1) await api.ok("POST", `events/${match - 1}/end`);
+    await during?.(match);
+    await until(`match ${match} has ended`, () => script.out.includes(`${match} ${titleOf(match)}\n`));
+    // The next match does not wait for these.
+    exports.push(expectExports(match).catch((error) => error));
   }
+  for (const failure of await Promise.all(exports)) assert.ifError(failure);
   await succeeds(script);
   await receiver.hears(`${MATCHES.length} event.ended`);
   const ends = receiver.messages().filter(({ type }) => type === "event.ended");

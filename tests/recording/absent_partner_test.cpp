@@ -116,6 +116,7 @@ class LostEtcd : public AbsentPartner {
     EXPECT_TRUE(write_note(folder, NoteKind::kCutOff, number));
     EXPECT_TRUE(
         write_note(folder, {.kind = answer, .number = number, .time = kShowBegins + answered * kFrameTime}));
+    EXPECT_TRUE(answer != NoteKind::kBlank || write_note(folder, NoteKind::kMet, number));
     end_at(600);
     return !holes_at_end().empty();
   }

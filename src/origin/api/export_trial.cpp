@@ -19,7 +19,9 @@ bool has_retention_reached(const Path& data, std::uint32_t ordinal) {
   const std::optional<EventSpan>& span = *spooled;
   const auto is_pruned = [&](SegmentId number) { return number != 0 && catalog->notes().is_pruned(number); };
   const auto shows_it = [&](const StoredRun& run) {
-    if (span) return run.began > span->after && is_pruned(run.id.first);
+    if (span)
+      return run.began > span->after &&
+             (is_pruned(run.id.first) || (!run.follows_end() && is_pruned(run.previous)));
     const std::uint32_t its = catalog->events()[run.event].id.ordinal;
     return (its >= ordinal && is_pruned(run.id.first)) || (its > ordinal && is_pruned(run.previous));
   };
