@@ -51,7 +51,8 @@ describe("events", { concurrency: true }, () => {
     // Part of the spool may have waited in the primary's socket. It then knows that the standby may have more.
     await until("it has ended", async () => {
       const { status } = await day.apis[primary].ask("POST", "events/1/end");
-      return status === 200 || (status === 202 && /a partner may have/.test((await day.apis[primary].get("events/1")).holes));
+      const { state, holes } = await day.apis[primary].get("events/1");
+      return status === 200 || (status === 202 && state === "ended" && holes.length > 0 && holes.every((hole) => /a partner may have/.test(hole)));
     });
     await day.start(standby);
     for (const api of day.apis) await until("the spool is found", async () => (await api.get("events/1")).recording);
