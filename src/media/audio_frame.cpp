@@ -1,6 +1,7 @@
 #include "media/audio_frame.h"
 
 #include <bitstream/mpeg/aac.h>
+#include <bitstream/mpeg/mpga.h>
 
 #include <array>
 
@@ -21,6 +22,24 @@ int opus_samples(ByteView packet) {
   const int code = packet[0] & 3;
   if (code < 3) return code == 0 ? each : 2 * each;
   return packet.size() > 1 ? (packet[1] & 0x3f) * each : 0;
+}
+
+// ATSC A/52, 5.3.1 and E.1.2. A further substream has no samples of its own.
+AudioFrameHeader read_ac3_header(ByteView bytes) {
+  constexpr std::array kKbps{32,  40,  48,  56,  64,  80,  96,  112, 128, 160,
+                             192, 224, 256, 320, 384, 448, 512, 576, 640};
+  constexpr std::array kRates{48'000, 44'100, 32'000, 0};
+  const int rate = kRates[bytes[4] >> 6];
+  if (bytes[0] != 0x0b || bytes[1] != 0x77 || rate == 0) return {};
+  if (const bool is_enhanced = bytes[5] >> 3 > 10; is_enhanced) {
+    const std::size_t words = ((bytes[2] & 7) << 8 | bytes[3]) + 1;
+    const int blocks = std::array{1, 2, 3, 6}[bytes[4] >> 4 & 3];
+    return {kValid, 2 * words, (bytes[2] & 0x78) == 0 ? 256 * blocks : 0, rate};
+  }
+  const std::size_t code = bytes[4] & 0x3f;
+  if (code / 2 >= kKbps.size()) return {};
+  const std::size_t words = kKbps[code / 2] * 96'000 / rate + (rate == 44'100 ? code % 2 : 0);
+  return {kValid, 2 * words, 1536, rate};
 }
 
 }  // namespace
@@ -46,6 +65,42 @@ AudioFrameHeader read_opus_header(ByteView bytes) {
   if (!in.ok()) return {kIncomplete};
   if (packet.empty()) return {};
   return {kValid, bytes.size() - in.remaining(), opus_samples(packet), kOpusRate};
+}
+
+AudioFrameHeader read_mpeg_header(ByteView bytes) {
+  constexpr std::array<std::array<int, 16>, 3> kKbps{
+      {{0, 8, 16, 24, 32, 40, 48, 56, 64, 80, 96, 112, 128, 144, 160},
+       {0, 32, 40, 48, 56, 64, 80, 96, 112, 128, 160, 192, 224, 256, 320},
+       {0, 32, 48, 56, 64, 80, 96, 112, 128, 160, 192, 224, 256, 320, 384}}};
+  constexpr std::array kRates{44'100, 48'000, 32'000, 0};
+  if (bytes.size() < MPGA_HEADER_SIZE || bytes[0] != 0xff || bytes[1] < 0xe0) return {};
+  const std::uint8_t* header = bytes.data();
+  const int layer = mpga_get_layer(header);
+  if (layer != MPGA_LAYER_2 && layer != MPGA_LAYER_3) return {};
+  const int halvings = mpga_get_id(header) ? 0 : 1 + static_cast<int>((header[1] & 0x10) == 0);
+  const int kbps = kKbps[halvings == 0 ? layer : 0][mpga_get_bitrate_index(header)];
+  const int rate = kRates[mpga_get_sampling_freq(header)] >> halvings;
+  if (kbps == 0 || rate == 0) return {};
+  const int samples = layer == MPGA_LAYER_3 && halvings > 0 ? 576 : 1152;
+  const std::size_t size = samples * 125 * kbps / rate + static_cast<int>(mpga_get_padding(header));
+  return {kValid, size, samples, rate};
+}
+
+std::vector<AudioFrameHeader> whole_frames_in(ByteView payload) {
+  constexpr std::size_t kHeaderBytes = 6;
+  std::vector<AudioFrameHeader> frames;
+  while (payload.size() >= kHeaderBytes) {
+    const AudioFrameHeader frame = payload[0] == 0xff ? read_mpeg_header(payload) : read_ac3_header(payload);
+    if (frame.state != kValid && !frames.empty()) frames.pop_back();
+    if (frame.state != kValid || frame.size > payload.size()) break;
+    payload = payload.subspan(frame.size);
+    if (frame.samples == 0 && !frames.empty()) {
+      frames.back().size += frame.size;
+    } else {
+      frames.push_back(frame);
+    }
+  }
+  return frames;
 }
 
 }  // namespace mixcast

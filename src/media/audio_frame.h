@@ -23,5 +23,10 @@ struct AudioFrameHeader {
 [[nodiscard]] AudioFrameHeader read_adts_header(ByteView bytes);
 // An Opus packet (RFC 6716) behind the control header that it has in MPEG-TS.
 [[nodiscard]] AudioFrameHeader read_opus_header(ByteView bytes);
+// MPEG audio of layer II or III (ISO/IEC 11172-3 and 13818-3).
+[[nodiscard]] AudioFrameHeader read_mpeg_header(ByteView bytes);
+// The whole frames with which a PES packet's payload begins, if it is MPEG audio, AC-3 or E-AC-3. One that is
+// followed by anything but a header does not count, since bytes may be missing inside it.
+[[nodiscard]] std::vector<AudioFrameHeader> whole_frames_in(ByteView payload);
 
 }  // namespace mixcast

@@ -12,26 +12,6 @@ namespace {
 
 using Syntax = ElementaryStream::Syntax;
 
-// Of layer II or III (ISO/IEC 11172-3 and 13818-3).
-AudioFrameHeader read_mpeg_header(ByteView bytes) {
-  constexpr std::array<std::array<int, 16>, 3> kKbps{
-      {{0, 8, 16, 24, 32, 40, 48, 56, 64, 80, 96, 112, 128, 144, 160},
-       {0, 32, 40, 48, 56, 64, 80, 96, 112, 128, 160, 192, 224, 256, 320},
-       {0, 32, 48, 56, 64, 80, 96, 112, 128, 160, 192, 224, 256, 320, 384}}};
-  constexpr std::array kRates{44'100, 48'000, 32'000, 0};
-  if (bytes.size() < MPGA_HEADER_SIZE || bytes[0] != 0xff || bytes[1] < 0xe0) return {};
-  const std::uint8_t* header = bytes.data();
-  const int layer = mpga_get_layer(header);
-  if (layer != MPGA_LAYER_2 && layer != MPGA_LAYER_3) return {};
-  const int halvings = mpga_get_id(header) ? 0 : 1 + static_cast<int>((header[1] & 0x10) == 0);
-  const int kbps = kKbps[halvings == 0 ? layer : 0][mpga_get_bitrate_index(header)];
-  const int rate = kRates[mpga_get_sampling_freq(header)] >> halvings;
-  if (kbps == 0 || rate == 0) return {};
-  const int samples = layer == MPGA_LAYER_3 && halvings > 0 ? 576 : 1152;
-  const std::size_t size = samples * 125 * kbps / rate + static_cast<int>(mpga_get_padding(header));
-  return {AudioFrameHeader::State::kValid, size, samples, rate};
-}
-
 bool is_mpeg_audio(const ElementaryStream& track) { return track.type == 3 || track.type == 4; }
 
 // More channels take several Opus streams in each packet.

@@ -120,6 +120,8 @@ class Draft {
         nearest.emplace_back(strip, &picture);
     }
     if (std::ranges::all_of(nearest, [&](const auto& each) { return each.first->take == own.take; })) return;
+    // The others then have the last word on its strays.
+    std::ranges::stable_partition(nearest, [&](const auto& each) { return each.first->take == own.take; });
     for (const auto& [strip, picture] : nearest) {
       const Spot spot{strip->take, picture->end};
       const std::size_t before = spot.take->pictures_before(spot.position);

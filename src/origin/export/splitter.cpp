@@ -4,6 +4,7 @@
 
 #include <boost/container_hash/hash.hpp>
 
+#include "media/audio_frame.h"
 #include "media/silence.h"
 #include "origin/export/excerpt.h"
 
@@ -240,7 +241,11 @@ bool Splitter::merge(Unit& unit) {
 
 void Splitter::add_sound(Unit unit) {
   // FFmpeg gives up at the first sound that is not whole.
-  if (!place(unit, static_cast<int>(unit.track)) || unit.damaged || !merge(unit)) return;
+  if (std::size_t whole = 0; unit.damaged) {
+    for (const AudioFrameHeader& frame : whole_frames_in(unit.bytes)) whole += frame.size;
+    unit.bytes.resize(whole);
+  }
+  if (!place(unit, static_cast<int>(unit.track)) || unit.bytes.empty() || !merge(unit)) return;
   Track& track = tracks_[unit.track];
   const ElementaryStream& stream = unit.stream();
   if (stream.syntax() == ElementaryStream::Syntax::kAdts && unit.bytes.size() > 3)

@@ -122,6 +122,16 @@ std::optional<AudioCut> cut_beside_break(Track& old, std::size_t current, Track&
   return std::nullopt;
 }
 
+// An earlier cut has let the old input begin behind a gap, which the new one has yet to reach.
+std::optional<AudioCut> cut_behind_gap(const Track& old, Track& next, std::int64_t offset) {
+  const std::size_t resumed = &next.run.back() + 1 - next.all.data();
+  if (resumed == next.all.size() ||
+      ticks_between(next.all[next.begun()].time, next.run.back().time) > kFurthestCut)
+    return std::nullopt;
+  next.choose_run(resumed, kTsTicksPerSecond);
+  return cut_runs(old, next, offset);
+}
+
 // A seam may lie in a gap of the new input, before the last audio that came as that gap began. This is the
 // first PES packet behind such audio, if the old input has passed it long ago.
 std::size_t first_not_stale(const Track& old, const Track& next, std::int64_t offset) {
@@ -235,6 +245,7 @@ AudioCut cut_audio(int pid, Surroundings old_input, Surroundings new_input, std:
   old.choose_run(current, kTsTicksPerSecond);
   next.choose_run(next.begun(), kTsTicksPerSecond);
   if (const auto cut = cut_at_keyframe(old, next, offset)) return *cut;
+  if (const auto cut = written < 0 ? cut_behind_gap(old, next, offset) : std::nullopt) return *cut;
   old.choose_run(current, old.usual_step() * 3 / 2);
   next.choose_run(first_not_stale(old, next, offset), next.usual_step() * 3 / 2);
   // Each keeps all that it has up to the loss, or from it.

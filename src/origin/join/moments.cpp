@@ -28,6 +28,11 @@ struct Merits {
     if (comparable && picture().digest == other.picture().digest && !closed && !other.closed && end &&
         other_end && std::abs(*end - *other_end) > 2 * kRounding)
       return *end > *other_end;
+    const bool is_at_gap = picture().damaged || other.picture().damaged || (!leads_on && !other.leads_on);
+    if (comparable && is_at_gap && picture().digest != other.picture().digest &&
+        picture().ending != other.picture().ending &&
+        std::max(picture().ending, other.picture().ending) > Picture::Ending::kUnseen)
+      return picture().ending > other.picture().ending;
     // A loss may happen to leave as many packets behind a picture as belong there.
     const bool is_cleaner = (other.picture().lost_packets && !picture().lost_packets) ||
                             (other.picture().lacks_audio && !picture().lacks_audio);
@@ -36,12 +41,13 @@ struct Merits {
     return !(same && !other.leads_on) && score(comparable) > other.score(comparable);
   }
 
-  [[nodiscard]] std::array<std::int64_t, 6> score(bool comparable) const {
+  [[nodiscard]] std::array<std::int64_t, 7> score(bool comparable) const {
     const bool whole = closed && !picture().damaged;
     return {leads_on && whole,
             leads_on && !patched,
             whole,
             comparable ? picture().coded_bytes : 0,
+            picture().resumes_at ? 0 : 1,
             leads_on && !picture().lacks_audio,
             leads_on ? 0 : size()};
   }

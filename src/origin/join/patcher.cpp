@@ -50,8 +50,10 @@ class Window {
       const auto pes = std::ranges::equal_range(all, stray->pes_packet(), {}, &AccessUnit::pes_packet);
       if (!pes.front().begins_pes() || (pes.end() != all.end() && !pes.end()->begins_pes())) continue;
       const std::size_t first = units_.place_of(stray->pes_packet());
-      for (std::size_t at = first; at <= units_.place_of(pes.back().last_packet()); ++at) {
-        if (places_[at].packet.pid() == pid) insertions_[{at, 0}] = {.replaces = true};
+      for (std::size_t at = first; at < places_.size(); ++at) {
+        if (places_[at].packet.pid() != pid || places_[at].packet.payload().empty()) continue;
+        if (at > units_.place_of(pes.back().last_packet()) && places_[at].packet.starts_unit()) break;
+        insertions_[{at, 0}] = {.replaces = true};
       }
       Insertion& rest = insertions_[{first, 0}];
       rest.shift = stray->time - stray->dts;

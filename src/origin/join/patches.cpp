@@ -45,6 +45,11 @@ class Comparison {
         found.push_back(unit);
       }
     }
+    for (const Unit& unit : ours_.track.units) {
+      if (is_torn(unit)) found.push_back(&unit);
+      for (const Unit& each : misdated_up_to(unit)) found.push_back(&each);
+    }
+    std::ranges::sort(found);
     return found;
   }
 
@@ -81,6 +86,37 @@ class Comparison {
     const Unit* twin = found.front();
     const Units near{twin - std::min(kNeighbors, twin - begin()), twin + std::min(kNeighbors, end() - twin)};
     if (std::ranges::count(near, unit.bytes, &Unit::bytes) == 1) twins_[&unit] = twin;
+  }
+
+  // A loss of 16 packets leaves no mark. But the unit before is the same, so this is no other encoder's.
+  [[nodiscard]] bool is_torn(const Unit& unit) const {
+    const Unit* before = &unit != ours_.track.units.data() ? only_twin(&unit - 1) : nullptr;
+    if (before == nullptr || before + 1 == end() || twins_.contains(&unit)) return false;
+    const Unit& whole = before[1];
+    if (whole.damaged || whole.bytes == unit.bytes || std::abs(ticks_between(unit.time, whole.time)) > kSlack)
+      return false;
+    const auto precedes_gap = [&](const Unit& each, Units all) {
+      return &each == &all.back() || !goes_on(each, (&each)[1]);
+    };
+    return unit.damaged || (precedes_gap(unit, ours_.track.units) &&
+                            (!precedes_gap(whole, theirs_.track.units) ||
+                             std::ranges::mismatch(unit.bytes, whole.bytes).in1 == unit.bytes.end()));
+  }
+
+  // After such a loss, the end of a later PES packet passes for that of an earlier one, and gets its time.
+  [[nodiscard]] Units misdated_up_to(const Unit& last) const {
+    const bool ends_pes = &last == &ours_.track.units.back() || (&last)[1].begins_pes();
+    if (!ends_pes || last.stamped || twins_.contains(&last) ||
+        std::ranges::count(theirs_.track.units, last.bytes, &Unit::bytes) != 1)
+      return {};
+    const Unit* twin = std::ranges::find(begin(), end(), last.bytes, &Unit::bytes);
+    if (ticks_between(last.time, twin->time) <= kMostJitter) return {};
+    // A loop would agree all the way back.
+    for (const Unit* each = &last; !each->stamped && each != ours_.track.units.data(); --each, --twin) {
+      if (twin == begin() || !goes_on(twin[-1], *twin)) break;
+      if (each[-1].bytes != twin[-1].bytes) return {each, &last + 1};
+    }
+    return {};
   }
 
   [[nodiscard]] const Unit* only_twin(const Unit* unit) const {

@@ -28,7 +28,8 @@ struct TrackView {
   bool has_end = false;
 };
 
-// The export's units that come a second time, or after a later one, where the parallel has them once.
+// The export's units that come a second time, after a later one, or torn, where the parallel has them once
+// and whole.
 [[nodiscard]] std::vector<const SideUnits::Unit*> find_strays(const TrackView& exported,
                                                               const TrackView& parallel);
 [[nodiscard]] std::vector<Patch> find_patches(const TrackView& exported, const TrackView& parallel);

@@ -6,6 +6,14 @@ namespace mixcast::joiner {
 
 inline constexpr std::size_t kPesPrefixBytes = 6;  // Up to its length.
 
+// As the last TS packet of a PES packet is, but for one in 184.
+inline bool is_stuffed(const TsPacket& packet) {
+  const ByteView field = packet.bytes().first(kTsPacketBytes - packet.payload().size()).subspan(4);
+  constexpr std::size_t kWithClock = 8;
+  return field.size() == 1 || (field.size() == 2 && field[1] == 0) ||
+         (field.size() > 2 && field.back() == 0xff && (field.size() > kWithClock || (field[1] & 0x10) == 0));
+}
+
 // Finds lost TS packets in one track, from its first PES packet on. The continuity counter misses a loss of
 // 15 or 16, which is just what FFmpeg puts in a PES packet of audio. Its stated length still shows most of
 // those.

@@ -24,8 +24,13 @@ void finish(std::vector<Picture>& pictures, const AccessUnit& unit) {
   Picture& picture = after[-1];
   picture.damaged |= unit.damaged;
   picture.keyframe |= unit.keyframe;
+  ByteView intact = unit.bytes;
+  for (const Fragment& each : unit.fragments) {
+    if (picture.resumes_at && each.packet * kPacket >= picture.video_begin + *picture.resumes_at)
+      intact = intact.first(intact.size() - each.size);
+  }
   // NAL unit by NAL unit, since a start code may have three bytes or four.
-  for (ByteView rest = ByteView{unit.bytes}.subspan(slices_begin(unit.bytes)); !rest.empty();) {
+  for (ByteView rest = intact.subspan(slices_begin(intact)); !rest.empty();) {
     ByteView nal = rest.first(find_start_code(rest, 1).value_or(rest.size()));
     rest = rest.subspan(nal.size());
     while (!nal.empty() && nal.back() == 0) nal = nal.first(nal.size() - 1);
@@ -148,6 +153,7 @@ void PictureIndex::add_packet(const TsPacket& packet, Duration born) {
     remuxed_ = remuxed_ || reader_.tables().transport_stream_id() == kRemuxedStreamId;
   }
   if (reading.is_table) return;
+  note_ending(packet, reading);
   if (packet.pid() != reader_.video_pid()) return add_other(packet, reading);
   if (!guessed_pid_) guessed_pid_ = packet.pid();
   if (packet.starts_unit()) pes_lead_ = tables_.value_or(position);
@@ -166,6 +172,25 @@ void PictureIndex::add_packet(const TsPacket& packet, Duration born) {
   } else if (reading.follows_gap && !pictures_.empty()) {
     const bool is_before = !reading.begun.empty() && pictures_.size() > 1;
     pictures_.end()[is_before ? -2 : -1].lost_packets = true;
+  }
+}
+
+void PictureIndex::note_ending(const TsPacket& packet, const PacketReading& reading) {
+  using enum Picture::Ending;
+  if (pictures_.empty() || packet.payload().empty() || reading.is_repeat ||
+      reading.kind == ElementaryStream::Kind::kOther)
+    return;
+  Picture& picture = pictures_.back();
+  if (std::exchange(follows_stuffing_, false) && !reading.follows_gap) picture.ending = kFollowed;
+  if (packet.pid() != reader_.video_pid() || packet.starts_unit()) return;
+  if (reading.follows_gap && !picture.resumes_at)
+    picture.resumes_at = reading.index * kPacket - picture.video_begin;
+  if (picture.resumes_at) return;
+  if (picture.ending != kUnseen) {
+    picture.ending = kSpoiled;
+  } else if (is_stuffed(packet)) {
+    picture.ending = kStuffed;
+    follows_stuffing_ = true;
   }
 }
 

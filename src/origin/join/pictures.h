@@ -35,6 +35,12 @@ struct Picture {
   std::uint64_t digest = 0;
   std::uint64_t opening = 0;  // Of its first bytes, which an incomplete picture has too.
   std::int64_t coded_bytes = 0;
+  // How far behind `video_begin` its packets go on after a loss. Those may be another picture's, so the three
+  // above leave them out.
+  std::optional<int> resumes_at;
+  // Before a gap, the counter may hide a loss or suggest one. But stuffing shows that a picture has come to
+  // its end, and more so if the stream goes on unbroken from there.
+  enum class Ending : std::int8_t { kSpoiled = -1, kUnseen, kStuffed, kFollowed } ending = Ending::kUnseen;
   std::uint64_t audio = 0;      // Of the first bytes of the first PES packet of audio that begins here.
   std::int64_t audio_lead = 0;  // That packet's timestamp, less the picture's.
   // Of a stream's last picture: where its AAC ends, less the picture's timestamp.
@@ -88,6 +94,7 @@ class PictureIndex {
   void add_packet(const TsPacket& packet, Duration born);
   [[nodiscard]] bool begins_connection(const TsPacket& video);
   void note_keyframe(const TsPacket& video, const PacketReading& reading);
+  void note_ending(const TsPacket& packet, const PacketReading& reading);
   void excuse_restart(const TsPacket& video);
   void add_other(const TsPacket& packet, const PacketReading& reading);
   void begin_picture(const AccessUnit& unit, Duration born);
@@ -102,6 +109,7 @@ class PictureIndex {
   std::int64_t size_ = 0;
   std::int64_t last_lack_ = -1;       // Where a loss of audio has last shown.
   bool loss_may_be_restart_ = false;  // Since the last video packet, counters have only jumped to 0.
+  bool follows_stuffing_ = false;     // Of the video, in the last packet of any track.
   bool remuxed_ = false;
   int pat_counter_ = -1;
   std::pair<int, int> counters_{-1, -1};  // The PAT's and its own, at the last video packet.

@@ -92,17 +92,19 @@ struct SeamTrack {
     return media;
   }
 
-  // The TS packets of a PES packet with only its first bytes.
+  // The TS packets of a PES packet with only its first bytes. One that keeps all it has keeps its length too,
+  // or else a torn frame would seem to go on in the next.
   [[nodiscard]] Bytes shortened(const Pes& pes, std::size_t keep) const {
     Bytes media;
     Repeats copies;
+    const bool is_cut = std::cmp_less(keep, pes.end - pes.begin);
     for (std::size_t at = pes.packet; keep > 0; ++at) {
       if (copies.is_repeat(packets[at])) continue;
       const ByteView whole = packets[at].payload();
       const std::size_t header = whole.size() - packets[at].elementary_bytes().size();
       Bytes payload{whole.begin(), whole.begin() + std::min(whole.size(), header + keep)};
       const std::size_t length = header + keep - kPesPrefixBytes;
-      if (header > 0 && length < static_cast<std::size_t>(payload[4] << 8 | payload[5]))
+      if (is_cut && header > 0 && length < static_cast<std::size_t>(payload[4] << 8 | payload[5]))
         payload[4] = length >> 8, payload[5] = length;
       keep -= payload.size() - header;
       append(media, with_payload(packets[at], payload));

@@ -1,6 +1,29 @@
 #include "origin/join/side_units.h"
 
+#include "media/audio_frame.h"
+#include "origin/join/pes_losses.h"
+
 namespace mixcast::joiner {
+namespace {
+
+// The reader has left these codecs' PES packets in one piece.
+void append_frames(SideUnits::Unit pes, std::vector<SideUnits::Unit>& units) {
+  const Bytes payload = pes.bytes;
+  ByteView rest = payload;
+  for (const AudioFrameHeader& header : whole_frames_in(payload)) {
+    SideUnits::Unit& frame = units.emplace_back(pes);
+    frame.bytes.resize(header.size);
+    frame.duration = header.ticks();
+    frame.damaged = false;
+    rest = rest.subspan(header.size);
+    pes.bytes.assign(rest.begin(), rest.end());
+    pes.fragments.front().begins_pes = false;
+    for (std::int64_t* time : {&pes.pts, &pes.dts, &pes.time}) *time += frame.duration;
+  }
+  if (!rest.empty() && !pes.damaged) units.push_back(std::move(pes));
+}
+
+}  // namespace
 
 SideUnits::SideUnits(ByteView tables) {
   for (const TsPacket packet : ts_packets(tables)) reader_.add(packet);
@@ -8,8 +31,9 @@ SideUnits::SideUnits(ByteView tables) {
 }
 
 void SideUnits::add(const TsPacket& packet, std::int64_t shift) {
-  contexts_.push_back({shift, pictures()});
+  contexts_.push_back({shift, pictures(), is_stuffed(packet)});
   PacketReading& reading = reader_.add(packet);
+  contexts_.back().follows_gap = reading.follows_gap;
   if (packet.pid() == reader_.video_pid()) {
     for (const AccessUnit& picture : reading.begun) {
       const std::int64_t time = picture.dts + shift;
@@ -25,10 +49,8 @@ void SideUnits::add(const TsPacket& packet, std::int64_t shift) {
 }
 
 void SideUnits::finish() {
-  constexpr std::size_t kFullPayload = kTsPacketBytes - 4;
   std::vector<AccessUnit> last = reader_.flush();
-  // Only stuffing shows that a stream's last picture has come to its end.
-  for (AccessUnit& unit : last) unit.damaged |= unit.has_slice && unit.fragments.back().size == kFullPayload;
+  for (AccessUnit& unit : last) unit.damaged |= unit.has_slice;
   take(std::move(last));
 }
 
@@ -38,13 +60,25 @@ std::optional<std::int64_t> SideUnits::shot_of(const Unit& unit) const {
   return unit.picture == pictures() || shots_[unit.picture] == shot ? std::optional{shot} : std::nullopt;
 }
 
+// Before a gap, or at the stream's end, only stuffing shows that.
+bool SideUnits::has_come_to_its_end(const AccessUnit& picture) const {
+  const auto follows_gap = [&](const Fragment& each) { return contexts_[place_of(each.packet)].follows_gap; };
+  return contexts_[place_of(picture.last_packet())].is_stuffed &&
+         std::ranges::none_of(std::span{picture.fragments}.subspan(1), follows_gap);
+}
+
 void SideUnits::take(std::vector<AccessUnit> units) {
   for (AccessUnit& unit : units) {
     const auto track = tracks_.find(unit.pid);
     if (track == tracks_.end() || unit.fragments.empty()) continue;
     const Context& context = contexts_[place_of(unit.pes_packet())];
     unit.time = unit.dts + context.shift;
-    track->second.units.push_back({std::move(unit), context.picture});
+    if (track->second.is_video) {
+      unit.damaged = unit.damaged && !has_come_to_its_end(unit);
+      track->second.units.push_back({std::move(unit), context.picture});
+    } else {
+      append_frames({std::move(unit), context.picture}, track->second.units);
+    }
   }
 }
 

@@ -7,6 +7,7 @@
 namespace mixcast::joiner {
 
 // The access units of the *side tracks* in some seconds of a stream: all audio, and all video but the main.
+// Audio comes frame by frame, and a unit is `damaged` unless it is known to be whole.
 class SideUnits {
  public:
   struct Unit : AccessUnit {
@@ -36,9 +37,12 @@ class SideUnits {
   struct Context {
     std::int64_t shift = 0;
     std::int64_t picture = 0;
+    bool is_stuffed = false;  // So it ends a PES packet.
+    bool follows_gap = false;
   };
 
   void take(std::vector<AccessUnit> units);
+  [[nodiscard]] bool has_come_to_its_end(const AccessUnit& picture) const;
 
   StreamReader reader_;
   PacketIndex table_packets_ = 0;
