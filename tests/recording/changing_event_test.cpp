@@ -65,7 +65,6 @@ struct DrawnEvent {
   Frames highest;
   bool has_ladder = false;
   bool top_has_hole = false;
-  std::size_t late_opening = 0;
   std::map<std::string, std::size_t> late;  // By rung: the pictures that a connection had before it began.
 
   DrawnEvent(Random random, std::span<const Bytes> encoders) {
@@ -83,7 +82,6 @@ struct DrawnEvent {
       if (from > 0) continue;
       for (const auto& [name, pictures] : rungs) late[name] += 75 - pictures.size();
       late[""] += 75 - rungs.rbegin()->second.size();
-      if (connections.size() == 1) late_opening = late[""];
     }
   }
 };
@@ -103,7 +101,7 @@ void expect_rung(DrawnEvent& event, const std::string& rung) {
   EXPECT_TRUE(next == own.end());
   EXPECT_LE(pictures.size(), rung.empty() && event.top_has_hole ? moments : own.size());
   if (rung.empty() && got.outcome->empty()) {
-    EXPECT_EQ(pictures.size(), moments - event.late_opening);
+    EXPECT_EQ(pictures.size(), moments);
   }
   Tracks tracks = frames_of(got.file);
   for (const char* language : {"eng", "fra", "spa"})

@@ -45,8 +45,31 @@ TEST(OddEncoders, TheLastPictureLastsAsLongAsTheOthers) {
   EXPECT_EQ(probe_mp4(encoder({48}, {}, "-vf fps=60 -bf 0"), "avg_frame_rate"), "60/1\n");
 }
 
-TEST(OddEncoders, AFileHasOnlyTheHighestRungThoughThatBeginsASecondLate) {
-  EXPECT_EQ(probe_mp4(without(encoder({96, 48}, {"eng"}), kVideoPid, 0, 25), "height,nb_frames"), "96,50\n");
+TEST(OddEncoders, AFileHasEveryPictureAtFullSizeThoughTheHighestRungBeginsASecondLate) {
+  const auto decoded = [](const Bytes& file, const std::string& flags = "") {
+    return filter("ffmpeg -v error -xerror -i /dev/stdin -map 0:v:0 -autoscale 0 -fps_mode passthrough " +
+                      flags + " -pix_fmt gray -f rawvideo -",
+                  file);
+  };
+  constexpr std::size_t kPicture = std::size_t{64} * 96;
+  for (const std::string flags :
+       {"", "-bf 0 -profile:v baseline", "-g:v:1 50",
+        "-c:v libx265 -x265-params log-level=none:pools=none:open-gop=0:scenecut=0"}) {
+    const Bytes whole = encoder({96, 48}, {"eng"}, flags);
+    const Bytes sent = decoded(whole);
+    for (const char* name : {"all.mp4", "all.mkv", "all.ts"}) {
+      SCOPED_TRACE(flags + name);
+      const Scratch scratch;
+      ASSERT_EQ(export_recording(event_of({without(whole, kVideoPid, 0, 25)}), scratch / name).value(),
+                Omissions{});
+      const Bytes got = decoded(contents(scratch / name));
+      ASSERT_EQ(got.size(), 75 * kPicture);
+      EXPECT_TRUE(std::ranges::equal(ByteView{got}.last(50 * kPicture), ByteView{sent}.last(50 * kPicture)));
+      std::size_t error = 0;
+      for (std::size_t i = 0; i < 25 * kPicture; ++i) error += std::abs(got[i] - sent[i]);
+      EXPECT_LT(error / (25 * kPicture), 10);
+    }
+  }
 }
 
 TEST(OddEncoders, ASiteFollowsAChangeOfCodec) {

@@ -123,6 +123,30 @@ void Reel::add_stand_ins(std::size_t place, Where where) {
   }
 }
 
+std::set<std::size_t> Reel::earlier_opening() const {
+  std::set<std::size_t> opening;
+  if (chosen_.empty()) return opening;
+  const auto start_of = [&](std::size_t group) {
+    return std::pair{groups_[group].times.front(), lineups_.roles[group].place};
+  };
+  for (std::size_t group = 0; group < groups_.size(); ++group) {
+    if (!lineups_.roles[group].place || chosen_.contains(group) ||
+        start_of(group).first >= start_of(*chosen_.begin()).first)
+      continue;
+    if (opening.contains(groups_[group].previous.value_or(SIZE_MAX))) {
+      opening.insert(group);
+    } else if (groups_[group].has_keyframe &&
+               (opening.empty() || start_of(group) < start_of(*opening.begin()))) {
+      opening = {group};
+    }
+  }
+  // Rungs may round the timestamp of one picture differently.
+  constexpr std::int64_t kRounding = kTsTicksPerSecond / 200;
+  const bool is_earlier =
+      !opening.empty() && start_of(*opening.begin()).first + kRounding < start_of(*chosen_.begin()).first;
+  return is_earlier ? opening : std::set<std::size_t>{};
+}
+
 bool Reel::has_room_for(std::size_t group) const {
   const auto precedes = [&](std::size_t one, std::size_t other) {
     return groups_[one].last_unit < groups_[other].first_unit &&

@@ -23,6 +23,9 @@ class Reel {
   // Where it has no video, the next lower rung than that place stands in, or else the next higher.
   void add_stand_ins(std::size_t place, Where where);
 
+  // The groups with which the earliest other rung begins before this one's first picture.
+  [[nodiscard]] std::set<std::size_t> earlier_opening() const;
+
   [[nodiscard]] const std::set<std::size_t>& chosen() const { return chosen_; }
 
  private:

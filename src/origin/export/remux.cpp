@@ -1,5 +1,6 @@
 #include "origin/export/remux.h"
 
+#include "origin/export/enlarger.h"
 #include "origin/export/excerpt.h"
 
 namespace mixcast {
@@ -47,7 +48,15 @@ Result<> Remux::split(Splitter& splitter, const std::function<Result<>(Unit&)>& 
 
 Result<> Remux::play(const Visitor& visit) const {
   std::vector<std::int64_t> written(tracks_.size());
+  std::span<const Unit> opening = opening_;
   const auto route = [&](Unit& unit) -> Result<> {
+    for (; !opening.empty() && unit.group &&
+           (tracks_of_group_.contains(*unit.group) ||
+            opening[0].dts + opening[0].shift <= unit.dts + unit.shift);
+         opening = opening.subspan(1)) {
+      ++written[0];
+      if (auto visited = visit(opening[0]); !visited) return visited;
+    }
     const auto [first, end] =
         unit.group ? tracks_of_group_.equal_range(*unit.group) : tracks_of_surveyed_.equal_range(unit.track);
     for (const auto& [from, track] : std::ranges::subrange(first, end)) {
@@ -78,6 +87,7 @@ Result<> Remux::choose_rungs(const Lineups& lineups, const Order& order) {
     if (order.rung.empty())
       reel.add_stand_ins(tracks_.size(), takes_all ? Reel::Where::kEverywhere : Reel::Where::kBehindOpening);
     add_video(reel, course.name);
+    if (order.rung.empty() && !takes_all) add_opening(reel);
   }
   return {};
 }
@@ -108,6 +118,29 @@ void Remux::add_video(const Reel& reel, const std::string& rung) {
     tracks_of_group_.emplace(index, tracks_.size());
   }
   if (track.units > 0) tracks_.push_back(std::move(track));
+}
+
+void Remux::add_opening(const Reel& reel) {
+  const std::set<std::size_t> groups = reel.earlier_opening();
+  if (groups.empty()) return;
+  std::size_t owed = 0;
+  for (const std::size_t group : groups) owed += survey_.groups()[group].times.size();
+  std::vector<Unit> pictures;
+  std::optional<Unit> first;
+  Splitter splitter = survey_.again();
+  std::ignore = split(splitter, [&](Unit& unit) -> Result<> {
+    if (groups.contains(unit.group.value_or(SIZE_MAX))) pictures.push_back(unit);
+    if (!first && unit.group == *reel.chosen().begin()) first = unit;
+    return first && pictures.size() == owed ? fail("the rest need not be read") : Result<>{};
+  });
+  auto opening = first && pictures.size() == owed ? enlarge(pictures, *first) : fail("it cannot be read");
+  if (!opening)
+    return holes_.push_back("the video from before the highest rung begins could not be enlarged: " +
+                            opening.error());
+  opening_ = std::move(*opening);
+  tracks_[0].units += std::ssize(opening_);
+  tracks_[0].stamped += std::ssize(opening_);
+  warnings_.push_back(fmt::format("the first {} pictures are a lower rung's, enlarged", opening_.size()));
 }
 
 void Remux::name_lacks(const Reel& reel, const std::string& rung, bool may_be_holes) {

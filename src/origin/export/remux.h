@@ -54,6 +54,7 @@ class Remux {
   void choose_sound_and_data(const Lineups& lineups, const Order& order);
   [[nodiscard]] std::size_t choose_copy(std::size_t original);
   void add_video(const Reel& reel, const std::string& rung);
+  void add_opening(const Reel& reel);
   void name_lacks(const Reel& reel, const std::string& rung, bool may_be_holes);
   void name_other_videos(const Lineups& lineups);
 
@@ -62,6 +63,7 @@ class Remux {
   std::vector<Track> tracks_;
   std::multimap<std::size_t, std::size_t> tracks_of_group_;
   std::multimap<std::size_t, std::size_t> tracks_of_surveyed_;
+  std::vector<Unit> opening_;  // What the first track gets before its own pictures.
   std::vector<std::string> holes_;
   std::vector<std::string> warnings_;
   std::set<std::string> passed_over_;

@@ -1,0 +1,17 @@
+# A file left out up to 2 s before its highest rung began
+
+**Found by** the list of known issues, read against the promises.
+
+**How it showed.** The export warned, exited 0, and had 50 of 75 pictures.
+
+**Cause.** Players and editors take a file's size from its first picture, so no lower rung could stand in there.
+
+| Option | Outcome |
+| --- | --- |
+| Fail the export | It would refuse a whole recording. |
+| Copy the lower rung | FFmpeg and its like then scale the whole match down. |
+| **Encode those pictures anew at full size** | Chosen. In H.264 they have parameter sets with an id of their own, and the file declares the highest rung's beside them. |
+
+**Test.** `recording.OddEncoders.AFileHasEveryPictureAtFullSize…`, for H.264 and HEVC in three containers. Only FFmpeg has decoded the result.
+
+**Cost.** Such an export needs FFmpeg with x264 or x265, also for a `.ts`. Without it, it writes the rest and fails.
