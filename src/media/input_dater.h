@@ -21,6 +21,7 @@ namespace mixcast {
 //
 // A source can also fall behind without a stall. LagWatch sees that, and has the last word. But lag is age
 // only while it waits in a queue: if the line runs idle, the source itself has lost that time, and is live.
+// Where a minute shows neither, it is played as live too, and forgiven_lag() says how old it may be.
 class InputDater {
  public:
   // `since`: from when input may have waited unread.
@@ -57,6 +58,10 @@ class InputDater {
     Instant read = kLongAgo;
     PacketIndex packet = 0;
   };
+  struct Trial {
+    Instant ends;
+    Duration lag{};  // As it began.
+  };
   struct Backlog {
     Instant born;  // Of the latest frame.
     std::optional<Duration> least_lag;
@@ -81,7 +86,10 @@ class InputDater {
   void handle_frame(std::optional<std::int64_t> dts, Duration silence);
   void await_first_input(Instant now, bool found);
   void weigh_line();
-  [[nodiscard]] bool line_is_clear() const { return line_clear_.value_or(last_look_ >= idle_from_); }
+  void weigh_lag();
+  [[nodiscard]] bool line_is_clear() const {
+    return line_clear_.value_or(runs_slow_ || last_look_ >= idle_from_);
+  }
   void suspect_stall(Duration silence, Duration expected);
   void date_backlog(Duration step);
   void end_backlog();
@@ -98,6 +106,8 @@ class InputDater {
   Mark video_end_;              // The latest video packet,
   Mark frame_end_;              // and the last one of the frame before.
   int write_packets_ = 0;       // Read since the last look.
+  std::optional<Trial> trial_;  // While the source is behind.
+  bool runs_slow_ = false;      // By such a trial, until it keeps pace.
   Instant last_look_;
   Instant last_found_ = kLongAgo;
   Instant last_frame_ = kLongAgo;  // Its birth.

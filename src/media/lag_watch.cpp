@@ -14,12 +14,14 @@ constexpr Duration kJitter = 30ms;
 constexpr Duration kProof = 3s;  // For which the lag must stand still, or the timestamps keep pace.
 constexpr int kReturns = 2;      // To one floor, each at least this long after the last.
 constexpr Duration kReturnSpacing = 400ms;
-constexpr Duration kDeepestSwing = 4s;  // Between two returns.
+constexpr Duration kDeepestSwing = 4s;   // Between two returns.
+constexpr Duration kLongestSwing = 12s;  // A longer one is no keyframe's, but a queue that fills and drains.
 // A line that is recovering can carry just the stream's rate for seconds.
 constexpr Duration kLongestProof = 20s;
 constexpr Duration kGain = 100ms;
 constexpr std::size_t kRecentFrames = 4096;
 constexpr int kMostFramesWithoutTime = 50;
+constexpr int kTimePerDrift = 5000;  // Two crystals differ by at most 200 ppm.
 
 }  // namespace
 
@@ -36,6 +38,7 @@ bool LagWatch::handle_frame(Instant now, std::optional<std::int64_t> dts, Instan
   if (step == 0s) return false;
   dts_ = dts;
   due_ += step;
+  forgiven_ = std::max<Duration>(forgiven_ - step / kTimePerDrift, 0s);
   // Only this frame shows whether the one before was at a floor.
   const bool forgiven =
       now - due_ >= recent_.back().lag && recent_.back().lag > 0s &&
@@ -89,7 +92,7 @@ bool LagWatch::stands_still(Instant now, Queue queue) const {
   int returns = 0;
   for (auto later = recent_.rbegin(), each = later + 1; each != recent_.rend(); ++later, ++each) {
     const Duration above = each->lag - floor.lag;
-    if (above < -kJitter || above > kDeepestSwing) return false;
+    if (above < -kJitter || above > kDeepestSwing || returned - each->at > kLongestSwing) return false;
     if (above > kJitter || each->lag > later->lag || returned - each->at < kReturnSpacing) continue;
     returned = each->at;
     if (++returns >= kReturns && now - returned >= proof) return true;

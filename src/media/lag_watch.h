@@ -31,7 +31,7 @@ class LagWatch {
   [[nodiscard]] bool keeps_pace() const;
   // While the source is behind: the latest frame's birth.
   [[nodiscard]] std::optional<Instant> latest_birth() const;
-  // The lag that has been forgiven, less long pauses and what was made up for. It may be a hidden queue.
+  // The lag that has been forgiven, less long pauses, drift and what was made up for. It may be a queue.
   [[nodiscard]] Duration forgiven() const { return forgiven_; }
 
  private:

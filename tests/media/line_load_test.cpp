@@ -4,7 +4,6 @@
 
 #include "base/random.h"
 #include "media/input_dater.h"
-#include "tests/support/known_issue.h"
 #include "tests/support/packets.h"
 
 namespace mixcast::testing {
@@ -25,6 +24,8 @@ class Venue {
   }
 
   void make_frames_even() { key_weight_ = 1, spread_ = 0; }
+
+  [[nodiscard]] Duration forgiven_lag() const { return dater_.forgiven_lag(); }
 
   Frame send() {
     const double weight = frames_ % gop_ == 0 ? key_weight_ : random.between(1 - spread_, 1 + spread_);
@@ -88,17 +89,51 @@ TEST(LineLoad, ASlowEncoderThatAlsoPausesIsSoonPlayedAgain) {
   }
 }
 
-// A narrow line would deliver the same bytes at the same times, and its video must not be played.
+// A narrow line would deliver the same bytes at the same times, so it has a minute to recover.
 TEST(LineLoad, ASlowEncoderWhoseFramesHaveOneSizeIsPlayed) {
   Venue venue{1};
   venue.make_frames_even();
   for (int i = 0; i < 500; ++i) venue.send();
   venue.frame_time = 50ms;
   for (int i = 0; i < 1000; ++i) venue.send();
-  known_issue([&] { EXPECT_LT(venue.send().age, 6s); });
+  EXPECT_GT(venue.send().age, 6s);
+  for (int i = 0; i < 400; ++i) venue.send();
+  for (int i = 0; i < 5000; ++i) ASSERT_LT(venue.send().age, 1s) << i;
+  EXPECT_GT(venue.forgiven_lag(), 60s);
   venue.frame_time = 40ms;
   for (int i = 0; i < 30 * 25; ++i) venue.send();
   EXPECT_LT(venue.send().age, 1s) << "It is played again once it keeps pace.";
+}
+
+TEST(LineLoad, AnEncoderThatPacesItsPacketsALittleTooSlowlyIsPlayed) {
+  for (int seed = 0; seed < 20; ++seed) {
+    Venue venue{seed};
+    venue.capacity = 0.97;
+    for (int i = 0; i < 6000; ++i) venue.send();
+    int too_old = 0;
+    for (int i = 0; i < 9000; ++i) too_old += venue.send().age > 5s ? 1 : 0;
+    EXPECT_EQ(too_old, 0) << seed;
+    EXPECT_GT(venue.forgiven_lag(), 3s) << seed;
+  }
+}
+
+TEST(LineLoad, ALineThatStaysNarrowOrDrainsForMinutesPassesNoOldVideoAsLive) {
+  for (int seed = 0; seed < 20; ++seed) {
+    Venue venue{seed};
+    Duration most{};
+    for (int i = 0; i < 12'000; ++i) {
+      venue.capacity = i < 5000 ? 0.7 : 1.25;
+      most = std::max(most, venue.send().too_young);
+    }
+    EXPECT_LT(most / 1ms, 3000) << seed;
+  }
+}
+
+TEST(LineLoad, AClocksDriftIsNoLag) {
+  Venue venue{1};
+  venue.frame_time = 40'006us;
+  for (int i = 0; i < 25 * 7200; ++i) venue.send();
+  EXPECT_LT(venue.forgiven_lag() / 1ms, 300);
 }
 
 TEST(LineLoad, ALineThatTurnsNarrowPassesNoOldVideoAsLive) {
