@@ -10,15 +10,17 @@ namespace {
 constexpr int kStuffingPid = 0x1fff;
 
 // Programs often have a copy each of the same sound. But two tracks of one program, its `own`, differ.
-bool has_its_like(const ProgramMap& listed, const ElementaryStream& track, const ProgramMap& own) {
+const ElementaryStream* find_its_like(const ProgramMap& listed, const ElementaryStream& track,
+                                      const ProgramMap& own) {
   const bool is_audio = track.kind() == ElementaryStream::Kind::kAudio;
-  return std::ranges::any_of(listed.streams, [&](const ElementaryStream& each) {
+  const auto like = std::ranges::find_if(listed.streams, [&](const ElementaryStream& each) {
     const bool is_alike = is_audio ? each.kind() == track.kind() &&
                                          (track.language().empty() || each.language() == track.language())
                                    : each.type == track.type && each.descriptors == track.descriptors;
     return each.pid == track.pid ||
            (is_alike && std::ranges::count(own.streams, each.pid, &ElementaryStream::pid) == 0);
   });
+  return like != listed.streams.end() ? &*like : nullptr;
 }
 
 }  // namespace
@@ -27,6 +29,7 @@ void RungFilter::observe(const TsPacket& packet) {
   const bool changed = tables_.observe(packet);
   if (changed || tables_.is_table(packet)) follow_tables();
   replacement_.clear();
+  routed_pid_ = copies_.route(packet);
   // So that all servers make the same bytes.
   if (packet.pid() == kPatPid) counters_[kPatPid] = packet.counter();
   if (const auto section = replaced_.find(packet.pid()); section != replaced_.end() && packet.starts_unit())
@@ -41,10 +44,11 @@ void RungFilter::filter(const TsPacket& packet, Rung rung, Bytes& out) const {
     return;
   const ByteView bytes = replaced_.contains(pid) ? ByteView{replacement_} : packet.bytes();
   out.insert(out.end(), bytes.begin(), bytes.end());
-  if (owner == kWholeStream) return;
+  const int shown_pid = owner == kWholeStream ? routed_pid_ : videos_.front().pid;
+  if (shown_pid == pid) return;
   const ByteSpan copy = ByteSpan{out}.last(kTsPacketBytes);
-  copy[1] = (copy[1] & 0xe0) | videos_.front().pid >> 8;
-  copy[2] = videos_.front().pid & 0xff;
+  copy[1] = (copy[1] & 0xe0) | shown_pid >> 8;
+  copy[2] = shown_pid & 0xff;
 }
 
 Rung RungFilter::rung_of(int pid) const {
@@ -72,12 +76,20 @@ void RungFilter::follow_tables() {
   ProgramMap alone = first;
   const auto is_lower = [&](const ElementaryStream& each) { return rung_of(each.pid) > kTopRung; };
   std::erase_if(alone.streams, is_lower);
+  std::map<int, int> originals;
   for (const ProgramMap& program : tables_.programs()) {
     for (const ElementaryStream& track : program.streams) {
-      if (track.kind() != ElementaryStream::Kind::kVideo && !has_its_like(alone, track, program))
+      if (track.kind() == ElementaryStream::Kind::kVideo) continue;
+      const ElementaryStream* like = find_its_like(alone, track, program);
+      if (like == nullptr) {
         alone.streams.push_back(track);
+      } else if (track.kind() == ElementaryStream::Kind::kAudio && like->codec() == track.codec()) {
+        originals.emplace(track.pid, like->pid);
+      }
     }
   }
+  for (const ElementaryStream& listed : alone.streams) originals.erase(listed.pid);
+  copies_.follow(originals);
   if (alone.streams != first.streams && !first.section.empty())
     replaced_[first.pmt_pid] = pmt_section(alone, psi_get_version(first.section.data()));
 }

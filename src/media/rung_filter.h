@@ -3,6 +3,7 @@
 #include <map>
 #include "base/ladder.h"
 #include "media/program.h"
+#include "media/sound_copies.h"
 
 namespace mixcast {
 
@@ -36,7 +37,9 @@ class RungFilter {
   // The section that stands in for whatever begins on a PID: the PAT, and a PMT whose PID others share.
   std::map<int, Bytes> replaced_;
   std::map<int, int> counters_;
-  Bytes replacement_;  // Of the packet that was observed last.
+  SoundCopies copies_;
+  Bytes replacement_;   // Of the packet that was observed last,
+  int routed_pid_ = 0;  // and the PID under which viewers get that, unless it is video.
 };
 
 }  // namespace mixcast

@@ -160,6 +160,42 @@ TEST(LadderSplitter, EveryRungHasALanguageThatTheFirstProgramLacks) {
   }
 }
 
+// The timestamps of the frames in the only audio track that a viewer's tables list.
+std::vector<std::int64_t> heard_in(ByteView watched) {
+  StreamReader reader;
+  std::vector<std::int64_t> times;
+  for (const TsPacket packet : ts_packets(watched)) {
+    const PacketReading& reading = reader.add(packet);
+    if (reading.track == nullptr || reading.is_video) continue;
+    for (const AccessUnit& frame : reading.finished) times.push_back(frame.dts);
+  }
+  EXPECT_EQ(reader.tables().streams().size(), 2);
+  return times;
+}
+
+TEST(LadderSplitter, AnotherProgramsCopyStandsInWhileTheFirstProgramsSoundIsAway) {
+  constexpr int kFirstSoundPid = 0x102;
+  const testing::Scratch folder;
+  testing::run_ffmpeg(
+      folder,
+      "-f lavfi -i testsrc2=size=128x72 -f lavfi -i sine=440 -t 4 -map 0 -map 0 -map 1 -map 1 "
+      "-s:v:1 64x36 -c:v libx264 -bf 0 -g 25 -sc_threshold 0 -c:a aac -pes_payload_size 0 "
+      "-program st=0:st=2 -program st=1:st=3 ladder.ts");
+  const Bytes whole = testing::contents(folder / "ladder.ts");
+  Bytes stream;
+  for (int frames = 0; const TsPacket packet : ts_packets(whole)) {
+    frames += packet.pid() == kFirstSoundPid && packet.starts_unit() ? 1 : 0;
+    if (packet.pid() != kFirstSoundPid || frames < 30 || frames > 150)
+      std::ranges::copy(packet.bytes(), std::back_inserter(stream));
+  }
+  for (const Rung rung : {1, 2, 3}) {
+    const std::vector<std::int64_t> all = heard_in(Splitting{whole}.watch({rung}));
+    const std::vector<std::int64_t> heard = heard_in(Splitting{stream}.watch({rung}));
+    EXPECT_TRUE(std::ranges::is_sorted(heard) && std::ranges::includes(all, heard));
+    EXPECT_GE(heard.size() + 25, all.size());
+  }
+}
+
 TEST(LadderSplitter, OneProgramPassesWhole) {
   const Bytes stream = testing::encode_clip("-c:v libx264 -c:a aac").muxed;
   EXPECT_TRUE(Splitting{stream}.whole());
