@@ -51,6 +51,20 @@ class Queueing : public ::testing::Test {
   std::optional<CutQueue> queue;
 };
 
+// The keeper's first sweep after the cut has come must write it, however long the machine takes for that.
+TEST_F(Queueing, InputThatHasWaitedForThreeTenthsOfASecondIsWritten) {
+  start();
+  Cut cut = show.cuts(0, show.stream.size()).front();
+  cut.born = host_now() - 300ms;
+  cut.source = next;
+  keeper->add_cut(cut);
+  for (int sweeps = 0; sweeps < 2; ++sweeps) {
+    keeper->fetch(1, 0);
+    while (!keeper->poll_fetched()) std::this_thread::yield();
+  }
+  EXPECT_TRUE(keeper->holds(1));
+}
+
 TEST_F(Queueing, ManyTimesItsMemoryComeBackInOrderAndThenLeaveTheDisk) {
   start();
   read(show);

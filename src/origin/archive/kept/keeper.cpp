@@ -99,6 +99,12 @@ Result<> Keeper::sweep(Instant due) {
   return {};
 }
 
+bool Keeper::has_overdue(Instant due) const {
+  return std::ranges::any_of(unwritten_, [&](const Segment& cut) {
+    return cut.born < EventTime{due.time_since_epoch()} && is_needed(cut);
+  });
+}
+
 std::map<SegmentId, Bytes> Keeper::fetch(SegmentId first, SegmentId count) const {
   const SegmentId from = before_first_ + first;
   std::map<SegmentId, Bytes> media;

@@ -15,8 +15,8 @@ namespace mixcast {
 // origin that publishes in time keeps none. Every call may block on the disk.
 class Keeper {
  public:
-  // Input waits this long to be published, and then for the next sweep and a sync.
-  static constexpr Duration kPatience = 400ms;
+  // Input waits this long to be published. The next sweep and its sync have the rest of the promised 0.4 s.
+  static constexpr Duration kPatience = 250ms;
 
   struct Config {
     Path data;
@@ -36,6 +36,7 @@ class Keeper {
   void add_stored(const Segment& segment);
   // Writes what is not stored and was born before `due`. What cannot be written waits for the next sweep.
   Result<> sweep(Instant due);
+  [[nodiscard]] bool has_overdue(Instant due) const;
   // With partners: says that this process has written all of its input.
   void seal();
   // With partners: what it has written since the last call.

@@ -5,7 +5,7 @@
 namespace mixcast {
 namespace {
 
-constexpr Duration kSweepPeriod = 200ms;
+constexpr Duration kSweepPeriod = 25ms;
 constexpr Duration kThinningPeriod = 1s;
 // With this much waiting, a sweep begins early.
 constexpr std::size_t kMuchMail = 8 << 20;
@@ -107,7 +107,8 @@ Result<> KeeperThread::sweep(Keeper& keeper, Instant due) {
   keeper.skip_cuts(mail.dropped_cuts);
   if (first_held_ != 0) keeper.hold_from(first_held_);
   for (const Segment& segment : mail.stored) keeper.add_stored(segment);
-  return keeper.sweep(due);
+  // The sync then serves the younger cuts too, so a standby makes only four a second.
+  return keeper.sweep(keeper.has_overdue(due) ? kNever : due);
 }
 
 void KeeperThread::serve_fetch(const Keeper& keeper) {
