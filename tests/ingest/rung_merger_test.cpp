@@ -33,8 +33,8 @@ class Merging : public ::testing::Test {
       std::ranges::copy(merger.poll(now += 40ms), std::back_inserter(out));
     }
   }
-  static Bytes picture(int number, int reordering, int& counter) {
-    const bool key = number % 25 == 0;
+  static Bytes picture(int number, int reordering, int& counter, bool key = false) {
+    key = key || number % 25 == 0;
     const std::int64_t pts = (number - 50) * kFrameTicks;
     const Bytes slice{0, 0, 0, 1, static_cast<std::uint8_t>(key ? 0x65 : 0x41), 0x88, 0x84, 1, 2, 3, 4, 5,
                       6, 7, 8, 9};
@@ -114,12 +114,23 @@ TEST_F(Merging, ANewTranscoderBeginsAtTheNextKeyframe) {
 }
 
 TEST_F(Merging, ATranscoderThatDiesCostsItsRungNothing) {
-  run(30, 5);
-  merger.end_transcoded(false);
-  run(1, 1000);
-  known_issue([&] { EXPECT_EQ(starts, 2) << "Its successor waits for a keyframe."; });
-  run(20, 1000);
-  EXPECT_EQ(starts, 2);
+  run(20, 5);
+  // At each place in a keyframe interval.
+  for (int death = 0; death < 25; ++death) {
+    run(48, 5);
+    const RungMerger::Resumption resumption = merger.resume().value_or(RungMerger::Resumption{});
+    const std::vector<AccessUnit> again = read_units(resumption.packets);
+    ASSERT_TRUE(!again.empty() && again.front().keyframe);
+    const auto first = static_cast<int>(ticks_between(0, again.front().pts) / kFrameTicks) + 50;
+    EXPECT_EQ(first + std::ssize(again), sent);
+    EXPECT_FALSE(merger.resume()) << "Those very pictures may have killed it.";
+    transcoded = first + static_cast<int>(resumption.delivered.at(0) / 40ms) + 1;
+    run(3, 1000);
+    merger.add_transcoded(picture(transcoded++, 0, rung_counter, true));
+  }
+  run(50, 5);
+  EXPECT_EQ(numbers(kRungPid), numbers(kVideoPid));
+  EXPECT_EQ(starts, 1);
 }
 
 TEST_F(Merging, TheSourceGoesOnTowardsTheDiskWithinThePromisedTime) {

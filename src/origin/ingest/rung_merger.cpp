@@ -21,6 +21,7 @@ constexpr Duration kLeastChange = 100ms;
 constexpr int kProbationKeyframes = 10;
 constexpr int kFirstRungPid = 0x1e00;
 constexpr std::size_t kMostWaitingPictures = 4096;
+constexpr std::size_t kMostPassedPackets = (16 << 20) / kTsPacketBytes;
 
 void append(Bytes& out, ByteView bytes) { out.insert(out.end(), bytes.begin(), bytes.end()); }
 
@@ -125,11 +126,16 @@ void RungMerger::note_picture(const AccessUnit& picture, Work& work) {
   worked_ = picture.pes_packet();
   worked_pid_ = picture.pid;
   held_[place].picture = {picture.pts, picture.dts, true, true};
+  append(newest(work), tables_of_work());
+}
+
+Bytes RungMerger::tables_of_work() const {
   ProgramMap program{
-      1, source_.tables().main().pmt_pid, picture.pid, {*source_.tables().first(Kind::kVideo)}};
+      1, source_.tables().main().pmt_pid, worked_pid_, {*source_.tables().first(Kind::kVideo)}};
   int counter = 0;
-  append(newest(work), section_packets(kPatPid, pat_section(1, 0, {&program, 1}), counter));
-  append(newest(work), section_packets(program.pmt_pid, pmt_section(program, 0), counter));
+  Bytes tables = section_packets(kPatPid, pat_section(1, 0, {&program, 1}), counter);
+  append(tables, section_packets(program.pmt_pid, pmt_section(program, 0), counter));
+  return tables;
 }
 
 void RungMerger::add_work(PacketIndex end, Work& work) {
@@ -152,8 +158,36 @@ void RungMerger::switch_transcoder() {
 void RungMerger::end_transcoded(bool whole) {
   if (whole) take_transcoded(transcoded_.flush());
   transcoded_ = {};
+  resuming_.clear();
   lapses_ = 0;
   worked_.reset();
+}
+
+std::optional<RungMerger::Resumption> RungMerger::resume() {
+  const auto needs_another = [](const Held& each) { return each.picture && each.picture->is_first; };
+  const std::vector<Held> passed = std::exchange(passed_, {});
+  const std::optional<Picture> keyframe = passed.empty() ? std::nullopt : passed.front().picture;
+  if (!keyframe || !layout_ || !worked_ || !is_on_air() || std::ranges::any_of(held_, needs_another))
+    return std::nullopt;
+  transcoded_ = {};
+  Resumption resumption{tables_of_work()};
+  for (const Held& each : passed) append(resumption.packets, each.bytes);
+  for (const Held& each : held_) {
+    if (TsPacket{each.bytes}.pid() == worked_pid_) append(resumption.packets, each.bytes);
+  }
+  for (std::size_t rung = 0; rung < rungs_.size(); ++rung) {
+    const std::int64_t ticks = ticks_between(keyframe->pts, delivered_[rung]);
+    resumption.delivered.push_back(Duration{1s} * ticks / kTsTicksPerSecond + 1ms);
+    resuming_.insert(rung);
+  }
+  return resumption;
+}
+
+void RungMerger::remember(const Held& passed) {
+  if (TsPacket{passed.bytes}.pid() != worked_pid_) return;
+  const bool is_keyframe = passed.picture && passed.picture->keyframe;
+  if (is_keyframe || passed_.size() == kMostPassedPackets) passed_.clear();
+  if (is_keyframe || !passed_.empty()) passed_.push_back(passed);
 }
 
 void RungMerger::take_transcoded(std::vector<AccessUnit> pictures) {
@@ -163,6 +197,11 @@ void RungMerger::take_transcoded(std::vector<AccessUnit> pictures) {
   for (AccessUnit& picture : pictures) {
     const std::size_t rung = std::ranges::find(tracks, picture.pid, &ElementaryStream::pid) - tracks.begin();
     if (rung >= rungs_.size()) continue;
+    delivered_[rung] = picture.pts;
+    const auto is_its_keyframe = [&](const Held& each) {
+      return each.picture && each.picture->keyframe && each.picture->pts == picture.pts;
+    };
+    if (resuming_.erase(rung) > 0) picture.keyframe = std::ranges::any_of(held_, is_its_keyframe);
     rungs_[rung].push_back(std::move(picture));
     if (rungs_[rung].size() <= kMostWaitingPictures) continue;
     rungs_[rung].clear();
@@ -188,6 +227,7 @@ Bytes RungMerger::poll(Instant now) {
   Bytes out;
   for (; !held_.empty() && next_wakeup() <= now; held_.pop_front()) {
     const Held& held = held_.front();
+    remember(held);
     if (const auto pcr = pcr_of(held.bytes)) pcr_ = pcr;
     // No packet may overtake the tables that name it.
     if (!held.is_replaced && !held.picture && held.layout && written_layout_ &&

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <memory>
+#include <set>
 #include <utility>
 
 #include "base/units.h"
@@ -28,6 +29,12 @@ class RungMerger {
     std::vector<Bytes> successors;
   };
 
+  // What a transcoder needs to go on where another has died.
+  struct Resumption {
+    Bytes packets;                    // From the keyframe before.
+    std::vector<Duration> delivered;  // By rung: so much from that keyframe on is not to be made again.
+  };
+
   // The source's name comes first.
   explicit RungMerger(std::vector<std::string> names) : names_(std::move(names)), rungs_(names_.size() - 1) {}
 
@@ -38,6 +45,9 @@ class RungMerger {
   void switch_transcoder();
   // The transcoder has ended, with all of its output or without. The next keyframe begins anew.
   void end_transcoded(bool whole);
+  // Instead of that, for a transcoder that has died. Nothing if none can go on, or one has since the last
+  // keyframe.
+  [[nodiscard]] std::optional<Resumption> resume();
 
   [[nodiscard]] Bytes poll(Instant now);
   // The rungs' last pictures, which a transcoder gives up only when its input ends.
@@ -74,6 +84,8 @@ class RungMerger {
   void follow_tables();
   void note_picture(const AccessUnit& picture, Work& work);
   void add_work(PacketIndex end, Work& work);
+  [[nodiscard]] Bytes tables_of_work() const;
+  void remember(const Held& passed);
   void take_transcoded(std::vector<AccessUnit> pictures);
   void write_tables(const std::shared_ptr<const Layout>& layout, Bytes& out);
   void write_picture(const Held& first, const Picture& picture, Bytes& out);
@@ -90,6 +102,7 @@ class RungMerger {
   std::pair<int, int> size_;  // The width and height of the source's latest keyframe.
   int version_ = 0;
   std::deque<Held> held_;
+  std::vector<Held> passed_;  // The video since the last keyframe that has left, if it may be needed again.
   std::optional<PacketIndex> worked_;  // The next packet for the transcoder, if there is one.
   int worked_pid_ = 0;
   std::int64_t last_time_ = 0;  // Of the source's latest picture.
@@ -97,6 +110,8 @@ class RungMerger {
   Duration hold_{};
   int pictures_ = 0;
   std::vector<std::deque<AccessUnit>> rungs_;
+  std::map<std::size_t, std::int64_t> delivered_;  // By rung: its latest PTS.
+  std::set<std::size_t> resuming_;  // Their next pictures begin anew, where the source need not.
   std::optional<int> missed_;
   int lapses_ = 0;               // Of this transcoder.
   int probation_ = 0;            // Keyframes that it has yet to deliver in time.

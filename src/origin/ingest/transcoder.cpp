@@ -18,6 +18,11 @@ constexpr Duration kTimeToDrain = 200ms;  // A stop may wait for only 500 ms.
 constexpr Duration kTimeToCatchUp = 10s;
 constexpr Duration kLongestRest = 16s;
 
+void tell_of_loss(const std::string& why) {
+  tell(fmt::format("lost the transcoder ({}). The source goes on, and another transcoder will be started",
+                   why));
+}
+
 }  // namespace
 
 Transcoder::Transcoder(const InputPlan& plan, Sink sink)
@@ -127,7 +132,8 @@ void Transcoder::tend_process(Instant now, bool open) {
     return process_.reset();
   }
   if (process_->has_ended())
-    return give_up_process(now, process_->last_words().empty() ? "FFmpeg has died" : process_->last_words());
+    return replace_dead_process(now,
+                                process_->last_words().empty() ? "FFmpeg has died" : process_->last_words());
 
   const int missed = merger_.missed_keyframes().value_or(1);
   if (std::exchange(on_air_, merger_.is_on_air()) != merger_.is_on_air()) {
@@ -145,9 +151,18 @@ void Transcoder::tend_process(Instant now, bool open) {
     give_up_process(now, "it does not catch up");
 }
 
+void Transcoder::replace_dead_process(Instant now, const std::string& why) {
+  auto resumption = merger_.resume();
+  if (!resumption) return give_up_process(now, why);
+  auto process = TranscoderProcess::start(renditions_, resumption->delivered);
+  if (!process) return give_up_process(now, why);
+  tell_of_loss(why);
+  on_air_ = false;
+  process_.emplace(std::move(*process)).write(std::move(resumption->packets));
+}
+
 void Transcoder::give_up_process(Instant now, const std::string& why) {
-  tell(fmt::format("lost the transcoder ({}). The source goes on, and another transcoder will be started",
-                   why));
+  tell_of_loss(why);
   finishing_.clear();
   process_.reset();
   merger_.end_transcoded(false);

@@ -37,6 +37,7 @@ class Transcoder {
   void start_process(Instant now);
   void start_successor(Instant now);
   void tend_process(Instant now, bool open);
+  void replace_dead_process(Instant now, const std::string& why);
   void give_up_process(Instant now, const std::string& why);
   void sleep();
 

@@ -16,14 +16,16 @@ constexpr const char* kEncoder =
     "-x264-params keyint=infinite:scenecut=0:force-cfr=0:fps=30 -fps_mode passthrough -enc_time_base 1/90000 "
     "-mpegts_copyts 1 -avoid_negative_ts disabled";
 
-Command command_for(const std::vector<Rendition>& renditions) {
+Command command_for(const std::vector<Rendition>& renditions, std::span<const Duration> skips) {
   std::string graph = fmt::format("[0:v]split={}", renditions.size());
   std::string scalers;
   std::string tracks;
   for (std::size_t i = 0; i < renditions.size(); ++i) {
     const auto [height, kbps] = renditions[i];
     graph += fmt::format("[in{}]", i);
-    scalers += fmt::format(";[in{0}]scale=-2:'min({1},2*trunc(ih/2))',format=yuv420p[out{0}]", i, height);
+    scalers += fmt::format(";[in{}]", i);
+    if (!skips.empty()) scalers += fmt::format("select='gte(t-start_t,{:.4f})',", to_seconds(skips[i]));
+    scalers += fmt::format("scale=-2:'min({1},2*trunc(ih/2))',format=yuv420p[out{0}]", i, height);
     tracks += fmt::format(" -map [out{0}] -b:v:{0} {1}k -maxrate:v:{0} {1}k -bufsize:v:{0} {2}k", i, kbps,
                           kbps / 2);
   }
@@ -36,8 +38,9 @@ Command command_for(const std::vector<Rendition>& renditions) {
 
 }  // namespace
 
-Result<TranscoderProcess> TranscoderProcess::start(const std::vector<Rendition>& renditions) {
-  return start(command_for(renditions));
+Result<TranscoderProcess> TranscoderProcess::start(const std::vector<Rendition>& renditions,
+                                                   std::span<const Duration> skips) {
+  return start(command_for(renditions, skips));
 }
 
 Result<TranscoderProcess> TranscoderProcess::start(Command command) {

@@ -15,7 +15,9 @@ namespace mixcast::ingest {
 // timestamps and keyframes. No call blocks.
 class TranscoderProcess {
  public:
-  static Result<TranscoderProcess> start(const std::vector<Rendition>& renditions);
+  // If there are `skips`, each rendition leaves out so much from the first picture on.
+  static Result<TranscoderProcess> start(const std::vector<Rendition>& renditions,
+                                         std::span<const Duration> skips = {});
   // Any other that reads and writes MPEG-TS.
   static Result<TranscoderProcess> start(Command command);
 
