@@ -12,7 +12,7 @@ TEST(FileTracks, TheOrganizerIsToldThatAPipeLosesItsCues) {
   const testing::Scratch folder;
   const std::string pipe = folder / "pipe";
   ASSERT_EQ(mkfifo(pipe.c_str(), 0600), 0);
-  EXPECT_THAT(select_tracks(pipe).value().news, ::testing::ElementsAre(::testing::HasSubstr("Cues")));
+  EXPECT_THAT(select_tracks(pipe).news, ::testing::ElementsAre(::testing::HasSubstr("Cues")));
 }
 
 }  // namespace

@@ -162,13 +162,25 @@ test("the black pictures do not come again when the size changes", () =>
     assert.ok(count >= 100 && count <= 101, `${count} pictures in 4 s`);
   }));
 
-test("a file whose track changes its codec is refused before it airs", () =>
+test("a file whose track changes its codec airs as it is, at its own pace", () =>
   Show.of(async (show) => {
     const part = `${PICTURES} ${TONE} -t 1 ${CODECS}`;
     await joinParts(show, "ts", part, `${part} -c:a ac3 -tables_version 1 -output_ts_offset 1.12`);
-    const said = await succeeds(show.run("sh", ["-c", `! ${MIXCAST}-ingest file show.ts 2>&1 >sent.ts`]));
+    const began = performance.now();
+    const said = await succeeds(show.run("sh", ["-c", `${MIXCAST}-ingest file show.ts 2>&1 >sent.ts`]));
+    assert.ok(performance.now() - began > 1900);
     assert.match(said, /PID 257 changes from AAC to AC-3/);
-    assert.equal(readFileSync(join(show.folder, "sent.ts")).length, 0);
+    assert.ok(readFileSync(join(show.folder, "sent.ts")).equals(readFileSync(join(show.folder, "show.ts"))));
+  }));
+
+test("a track that pauses for 11 s keeps its place, and the file its pace", () =>
+  Show.of(async (show) => {
+    await succeeds(show.ffmpeg(`${PICTURES} ${TONE} -t 12 ${CODECS} -af aselect='not(between(t,0.5,11.5))' show.ts`));
+    const began = performance.now();
+    await send(show, "show.ts");
+    assert.ok(performance.now() - began > 11_900);
+    const [picture, sound] = await Promise.all(["v", "a"].map(async (track) => (await frames(show, "sent.ts", track)).at(-1).pts));
+    assert.ok(Math.abs(picture - sound) < 9000, `${picture} and ${sound}`);
   }));
 
 test("a change of codec in a program that is left out does no harm", () =>

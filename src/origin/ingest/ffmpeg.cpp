@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "origin/ingest/file_tracks.h"
+#include "origin/ingest/ts_file.h"
 #include "platform/os/backlog.h"
 
 namespace mixcast::ingest {
@@ -56,7 +57,12 @@ Result<> run_to_end(Command ffmpeg, Stage& stage, const std::string& input,
   return Child::start(ffmpeg).and_then([&](Child child) -> Result<> {
     on_started();
     video.writing = {};
-    const std::jthread passing{[&] { pass_on(video.reading.get(), "FFmpeg", stage).or_else(tell); }};
+    const std::jthread passing{[&] {
+      // Newer FFmpegs cannot pace a file in which a track pauses.
+      (input.starts_with("file:") ? play_ts_file(video.reading, "FFmpeg", stage)
+                                  : pass_on(video.reading.get(), "FFmpeg", stage))
+          .or_else(tell);
+    }};
     bool unreadable = false;
     std::string cause;
     for_each_line(std::move(log), [&](const std::string& line) {
@@ -77,12 +83,14 @@ Result<> play_file(const std::string& path, Stage& stage) {
   std::once_flag once;
   const auto tell_once = [&] { std::call_once(once, tell_ready); };
   // The survey of a large file takes longer than a start may.
-  const auto selection = select_tracks(path, stage.plan().programs, tell_once);
-  if (!selection) return fail("{}", selection.error());
-  const TrackSelection& tracks = *selection;
+  const TrackSelection tracks = select_tracks(path, stage.plan().programs, tell_once);
+  if (tracks.bypasses_ffmpeg) {
+    std::ranges::for_each(tracks.news, tell);
+    return play_ts_file(Fd{::open(path.c_str(), O_RDONLY | O_CLOEXEC)}, "the file", stage);
+  }
   const std::string input = "file:" + path;
-  return run_to_end(ffmpeg({tracks.input_options, {"-re", "-i", input}, tracks.output_options}, tracks.lead),
-                    stage, input, [&] {
+  return run_to_end(ffmpeg({tracks.input_options, {"-i", input}, tracks.output_options}, tracks.lead), stage,
+                    input, [&] {
                       tell_once();
                       std::ranges::for_each(tracks.news, tell);
                     });

@@ -1,11 +1,13 @@
 #include "origin/ingest/file_survey.h"
 
-#include <fstream>
+#include <fcntl.h>
+
 #include <nlohmann/json.hpp>
 
 #include "media/program.h"
-#include "media/ts_framer.h"
+#include "media/stream_timeline.h"
 #include "origin/ingest/ffmpeg_command.h"
+#include "origin/ingest/ts_file.h"
 
 namespace mixcast::ingest {
 namespace {
@@ -143,32 +145,45 @@ bool loses_shape(const std::string& url, const Track& video) {
   return !streams.empty() && std::abs(pixel_aspect(streams[0]) / video.pixel_aspect - 1) > kLeastDistortion;
 }
 
-// FFmpeg would pass the new codec's frames on as the old one's.
-std::optional<std::string> find_codec_change(const std::string& path, const std::vector<int>& programs) {
+// What FFmpeg gets wrong by itself. It would pass a new codec's frames on as the old one's, and close up a
+// long pause of one track as if all had it.
+struct Pitfalls {
+  std::optional<std::string> codec_change;
+  bool has_long_pause = false;
+};
+
+Pitfalls find_pitfalls(const std::string& path, const std::vector<int>& programs) {
   const auto airs = [&](const ProgramMap& each) {
     return programs.empty() || std::ranges::count(programs, each.number) > 0;
   };
-  std::ifstream file{path, std::ios::binary};
-  TsFramer framer{TsFramer::Medium::kNetwork};
   ProgramTables tables;
   std::map<int, std::string> codecs;  // By PID.
-  for (Bytes block(1 << 20);
-       file.read(reinterpret_cast<char*>(block.data()), std::ssize(block)).gcount() > 0;) {
-    framer.feed({}, ByteView{block}.first(file.gcount()));
-    while (const auto framed = framer.poll_packet()) {
-      if (!tables.observe(framed->packet)) continue;
-      for (const ElementaryStream& track : tables.programs() | std::views::filter(airs) |
-                                               std::views::transform(&ProgramMap::streams) |
-                                               std::views::join) {
-        if (track.kind() == ElementaryStream::Kind::kOther) continue;
-        const std::string& first = codecs.try_emplace(track.pid, track.codec()).first->second;
-        if (first != track.codec())
-          return fmt::format("PID {} changes from {} to {} after {} packets", track.pid, first, track.codec(),
-                             framer.packets());
-      }
+  Pitfalls found;
+  StreamTimeline timeline;
+  std::map<int, std::int64_t> times;  // By PID.
+  std::uint64_t count = 0;
+  // Whoever plays the file names a read error.
+  std::ignore = for_each_packet(Fd{::open(path.c_str(), O_RDONLY | O_CLOEXEC)}, [&](const TsPacket& packet) {
+    ++count;
+    const ElementaryStream* stamped = packet.dts() ? tables.find(packet.pid()) : nullptr;
+    if (stamped != nullptr && stamped->kind() != ElementaryStream::Kind::kOther) {
+      AccessUnit unit{.pid = packet.pid(), .dts = packet.dts().value_or(0)};
+      timeline.place(unit, true);
+      const std::int64_t before =
+          std::exchange(times.try_emplace(unit.pid, unit.time).first->second, unit.time);
+      found.has_long_pause |= !unit.jumps && unit.time - before > StreamTimeline::kMostStepAhead;
     }
-  }
-  return std::nullopt;
+    if (found.codec_change || !tables.observe(packet)) return;
+    for (const ElementaryStream& track : tables.programs() | std::views::filter(airs) |
+                                             std::views::transform(&ProgramMap::streams) | std::views::join) {
+      if (track.kind() == ElementaryStream::Kind::kOther) continue;
+      const std::string& first = codecs.try_emplace(track.pid, track.codec()).first->second;
+      if (first != track.codec())
+        found.codec_change = fmt::format("PID {} changes from {} to {} after {} packets", track.pid, first,
+                                         track.codec(), count);
+    }
+  });
+  return found;
 }
 
 void add_tracks(const Json& streams, const PacketsByTrack& packets, FileSurvey& survey) {
@@ -197,7 +212,8 @@ FileSurvey survey_file(const std::string& path, const std::vector<int>& programs
   FileSurvey survey{.lacks_pts = format == "avi", .is_mpeg = format == "mpegts" || format == "mpeg"};
   if (file["streams"].empty()) return survey;
   before_long_read();
-  if (format == "mpegts") survey.codec_change = find_codec_change(path, programs);
+  const Pitfalls pitfalls = format == "mpegts" ? find_pitfalls(path, programs) : Pitfalls{};
+  survey.codec_change = pitfalls.codec_change;
   // Only these can have tracks that their beginning does not name.
   Json whole = survey.is_mpeg || format == "flv" ? read_headers(url, kDeepProbe) : file;
   if (whole["streams"].size() > file["streams"].size() ||
@@ -219,6 +235,7 @@ FileSurvey survey_file(const std::string& path, const std::vector<int>& programs
   for (Track& track : survey.tracks) {
     if (track.type == "video" && !survey.is_mpeg) track.needs_container |= loses_shape(url, track);
   }
+  if (pitfalls.has_long_pause) survey.input_options += "-dts_delta_threshold 40000 ";
   survey.programs = programs_of(file["programs"]);
   return survey;
 }

@@ -138,8 +138,8 @@ class Selector {
 
 }  // namespace
 
-Result<TrackSelection> select_tracks(const std::string& path, const std::vector<int>& programs,
-                                     const std::function<void()>& before_long_read) {
+TrackSelection select_tracks(const std::string& path, const std::vector<int>& programs,
+                             const std::function<void()>& before_long_read) {
   const Words as_they_come = split("-map 0:v:0? -map 0:a? -c copy");
   // A pipe cannot be read twice.
   if (std::error_code ignored; std::filesystem::is_other(path, ignored)) {
@@ -148,8 +148,10 @@ Result<TrackSelection> select_tracks(const std::string& path, const std::vector<
   }
   const FileSurvey file = survey_file(path, programs, before_long_read);
   if (file.tracks.empty()) return TrackSelection{.output_options = as_they_come};
-  if (file.codec_change)
-    return fail("the file's {}. Split it there, and convert the parts to one codec", *file.codec_change);
+  if (file.codec_change) {
+    return TrackSelection{.news = {fmt::format("the file's {}, so it is sent as it is", *file.codec_change)},
+                          .bypasses_ffmpeg = true};
+  }
   Selector selector{file};
   for (const Track& track : file.tracks) selector.add(track);
   return selector.finish();
