@@ -69,6 +69,7 @@ class Comparison {
       after = fitting_after(after, last, next);
       before = fitting_before(before, last, next);
     }
+    if (next != nullptr && has_been_moved(after, *next)) after = {};
     if (ours_.track.is_video) before = {std::ranges::find(before, true, &Unit::keyframe), before.end()};
     return patch;
   }
@@ -117,6 +118,14 @@ class Comparison {
       if (each[-1].bytes != twin[-1].bytes) return {each, &last + 1};
     }
     return {};
+  }
+
+  // Whether that is such an end of a PES packet, which the export now has from `next` on.
+  [[nodiscard]] bool has_been_moved(Units run, const Unit& next) const {
+    constexpr std::ptrdiff_t kMostFramesInPes = 32;
+    const Units coming{&next, &next + std::min(kMostFramesInPes, &ours_.track.units.back() + 1 - &next)};
+    return !run.empty() && std::ranges::none_of(run, &Unit::stamped) &&
+           std::ranges::count(coming, run.back().bytes, &Unit::bytes) > 0;
   }
 
   [[nodiscard]] const Unit* only_twin(const Unit* unit) const {
