@@ -61,7 +61,8 @@ async function assertExported(show, sent) {
   const packets = show.run("ffprobe", "-v error -select_streams a -show_entries packet=size -of csv=p=0 all.mp4".split(" "));
   await packets.exited;
   const silences = packets.out.match(/^\d+/gm).map((size) => (size <= 6 ? "-" : "#")).join("");
-  assert.match(silences, new RegExp(`^#+(-+#+){0,${sent.length - 1}}$`));
+  const laterEncoders = sent.slice(1).map(({ audio }) => `-*#{${audio.length}}`);
+  assert.match(silences, new RegExp(`^#+${laterEncoders.join("")}$`));
   assert.equal(got.audio.length, sent.flatMap(({ audio }) => audio).length);
 }
 

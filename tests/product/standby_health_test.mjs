@@ -154,41 +154,47 @@ test("an origin that is stopped as soon as it says Ended leaves neither archive 
     }
   }));
 
-test("a server that only tells latecomers does not take its own last event for the last", () =>
-  Show.of(async (show) => {
-    show.atEventEnd = [];
-    const pair = new Pair(show);
-    pair.startEtcd();
-    // Their line to etcd fails after the end. Otherwise server 1 would follow its partner into the next event.
-    const direct = pair.etcdUrl;
-    const gate = show.newHost();
-    const forward = `(s) => stream.pipeline(s, net.connect(2379, "${pair.etcdHost}").setNoDelay(), s.setNoDelay(), () => {})`;
-    const line = show.run("node", ["-e", `net.createServer(${forward}).listen(2379, "${gate}")`]);
-    pair.etcdUrl = `http://${gate}:2379`;
-    await pair.open();
-    await fetch(`${(await pair.settled())[0].control}end`, { method: "POST" });
-    for (const server of pair.servers) await server.says(/tells latecomers/);
-    await line.stop();
-    pair.etcdUrl = direct;
-    const exports = (event) => show.run("sh", ["-c", `${MIXCAST} archive export --data data1 --event ${event} > out.ts`]).exited;
-    assert.equal(await exports("last"), 0);
+// With etcd, server 1 follows its partner into the next event. Without, it goes on resting.
+async function partnerBeginsTheNextEvent(show, { losesEtcd }) {
+  show.atEventEnd = [];
+  const pair = new Pair(show);
+  pair.startEtcd();
+  const direct = pair.etcdUrl;
+  const gate = show.newHost();
+  const forward = `(s) => stream.pipeline(s, net.connect(2379, "${pair.etcdHost}").setNoDelay(), s.setNoDelay(), () => {})`;
+  const line = show.run("node", ["-e", `net.createServer(${forward}).listen(2379, "${gate}")`]);
+  pair.etcdUrl = `http://${gate}:2379`;
+  await pair.open();
+  await fetch(`${(await pair.settled())[0].control}end`, { method: "POST" });
+  for (const server of pair.servers) await server.says(/tells latecomers/);
+  if (losesEtcd) await line.stop();
+  pair.etcdUrl = direct;
+  const exports = (event) => show.run("sh", ["-c", `${MIXCAST} archive export --data data1 --event ${event} > out.ts`]).exited;
+  assert.equal(await exports("last"), 0);
 
-    await pair.servers[0].stop();
-    await pair.start(0);
-    await until("it has heard of the next event", () => readdirSync(join(show.folder, "data1")).some((name) => name.endsWith(".reached")));
-    const beginning = () => readFileSync(join(show.folder, "out.ts")).subarray(0, 10_000);
-    const last = (await exports("last")) === 0 ? beginning() : null; // It may have copied the next event by now.
-    assert.equal(await exports("1"), 0);
-    const first = beginning();
-    assert.notDeepEqual(last, first);
-    await until("it exports the next event as the last", async () => (await exports("last")) === 0);
-    assert.notDeepEqual(beginning(), first);
+  await pair.servers[0].stop();
+  await pair.start(0);
+  const hasNoted = () => readdirSync(join(show.folder, "data1")).some((name) => name.endsWith(".reached"));
+  const hasFollowed = () => !losesEtcd && /tells latecomers[^]*is publishing/.test(pair.servers[1].err);
+  await until("it has heard of the next event", () => hasNoted() || hasFollowed());
+  const beginning = () => readFileSync(join(show.folder, "out.ts")).subarray(0, 10_000);
+  const last = (await exports("last")) === 0 ? beginning() : null; // It may have copied the next event by now.
+  assert.equal(await exports("1"), 0);
+  const first = beginning();
+  assert.notDeepEqual(last, first);
+  await until("it exports the next event as the last", async () => (await exports("last")) === 0);
+  assert.notDeepEqual(beginning(), first);
 
-    const site = () => getJson(`http://${pair.hosts[1]}:7700/${show.link.slice(-64)}/event.json`);
-    await until("its page is told that an event is on", async () => (await site()).ended === false);
-    await show.endEvent();
-    await until("and that this has ended too", async () => (await site()).ended);
-  }));
+  const site = () => getJson(`http://${pair.hosts[1]}:7700/${show.link.slice(-64)}/event.json`);
+  await until("its page is told that an event is on", async () => (await site()).ended === false);
+  await show.endEvent();
+  await until("and that this has ended too", async () => (await site()).ended);
+}
+
+for (const losesEtcd of [true, false]) {
+  test(`a server that only tells latecomers does not take its own last event for the last, ${losesEtcd ? "without" : "with"} etcd`, () =>
+    Show.of((show) => partnerBeginsTheNextEvent(show, { losesEtcd })));
+}
 
 test("a server that would drop the event's tickets is not ready to take over", () =>
   Show.of(async (show) => {

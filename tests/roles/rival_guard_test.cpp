@@ -11,9 +11,10 @@ TEST(RivalGuard, ARunThatBeginsAtOnceIsHeldUpOnlyUntilItWouldHaveHeardOfARival) 
   RivalGuard guard;
   guard.advance(kStart, true);
   guard.advance(kStart + 300ms, false);
-  guard.note_answered(kStart + 300ms);
   EXPECT_EQ(guard.put_off(kStart + 300ms), kStart + 300ms + RivalGuard::kNews);
-  guard.note_answered(kStart + 550ms);
+  guard.note_answered(kStart + 449ms);
+  EXPECT_EQ(guard.put_off(kStart + 300ms), kStart + 300ms + RivalGuard::kNews);
+  guard.note_answered(kStart + 450ms);
   EXPECT_EQ(guard.put_off(kStart + 300ms), kStart + 300ms);
 }
 

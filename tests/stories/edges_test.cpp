@@ -40,6 +40,22 @@ TEST(Edges, SupplyEachScreenWithItsRung) {
   EXPECT_GT(mesh.report()["rung_shares_by_class"]["phone"]["360p"], 0.95);
 }
 
+// As in product.edge_ladder, where the first measurement of the rates is chance.
+TEST(Edges, ASmallScreenThatComesWithTheFirstVideoPlaysOnlyItsBestRung) {
+  const std::string toml = edges(1, 20'000, R"(
+      stream.rung = [{name = "large", bitrate_kbps = 500, height = 180}, {name = "medium", bitrate_kbps = 300, height = 120},
+                     {name = "small", bitrate_kbps = 200, height = 72}]
+      audience.class = [{name = "screen", max_height = 130}])");
+  for (std::uint64_t seed = 1; seed <= 16; ++seed) {
+    SCOPED_TRACE(seed);
+    Mesh mesh({.viewers = 2, .seed = seed, .duration = 15s, .toml = toml, .own_delays = true});
+
+    EXPECT_TRUE(mesh.kept_promises());
+    EXPECT_EQ(mesh.report()["rung_shares_by_class"]["screen"]["medium"], 1);
+    EXPECT_EQ(mesh.figure("switches"), 0);
+  }
+}
+
 Mesh replacing_the_edge(std::string_view audience) {
   const std::string toml = edges(
       1, 12'000,

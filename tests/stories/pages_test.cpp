@@ -1,3 +1,5 @@
+#include <numeric>
+
 #include "tests/stories/harness.h"
 
 namespace mixcast::lab {
@@ -26,6 +28,30 @@ TEST(Pages, LeaveTheStreamForTheMesh) {
   EXPECT_TRUE(mesh.kept_promises());
   EXPECT_GT(mesh.figure("stream_share"), 0.02);
   EXPECT_LT(mesh.figure("stream_share"), 0.4);
+}
+
+// The event of ProcessMode.PagesPlayALadderExactlyThroughAnEdgesDeath, where these shares are chance.
+TEST(Pages, CarryALadderForEachOtherThroughAnEdgesDeath) {
+  Mesh mesh({.viewers = 6, .duration = 20s, .toml = R"(
+    stream.rung = [{name = "720p", bitrate_kbps = 800, height = 720}, {name = "360p", bitrate_kbps = 400, height = 360}]
+    origin.min_upload_kbps = 30000
+    edges = {count = 2, upload_kbps_per_viewer = 20000}
+    audience.initial_share = 0.5
+    audience.class = [{name = "home", share = 1, client = "browser", nat = "port_restricted", upload_kbps = [8000, 9000]},
+                      {name = "phone", share = 0, client = "phone", nat = "symmetric", per_address = 2, max_height = 400},
+                      {name = "office", share = 0, client = "browser", udp = false}]
+    event = [{at_s = 1, action = "join", share = 0.33, pick = "class:phone"},
+             {at_s = 2, action = "join", share = 0.17, pick = "class:office"},
+             {at_s = 9, action = "edge_crash", for_s = [60, 60]}])"});
+  const auto sum = [&](const char* series) {
+    const std::vector<double> values = mesh.report()["series"][series];
+    return std::accumulate(values.begin(), values.end(), 0.0);
+  };
+
+  EXPECT_TRUE(mesh.kept_promises());
+  EXPECT_GT(mesh.figure("stream_share"), 0.1);
+  EXPECT_LT(mesh.figure("stream_share"), 0.9);
+  EXPECT_GT(sum("useful_kbps"), 0.2 * sum("played_kbps"));
 }
 
 TEST(Pages, DoNotWaitForADeadEdgeInTheLink) {

@@ -113,7 +113,7 @@ class Pest final : public Process, Node {
 class Pests : public testing::Test {
  protected:
   // Pests come eight to a site. `story` has the events, in shares of 30 viewers.
-  Mesh& begin(Trick trick, std::string_view story) {
+  Mesh& begin(Trick trick, std::string_view story, std::uint64_t luck = 1) {
     const std::string toml = fmt::format(R"(
       audience.class = [{{name = 'early'}}, {{name = 'late', share = 0}},
         {{name = 'pest', share = 0, behavior = 'liar', nat = 'port_restricted', per_address = 8, upload_kbps = [1e5, 1e5], download_kbps = [1e6, 1e6]}}]
@@ -123,7 +123,8 @@ class Pests : public testing::Test {
       if (world.hosts[host].behavior != Behavior::kLiar) return launch_mixcast(world, host, now, seed);
       return std::unique_ptr<Process>{std::make_unique<Pest>(world, now.local, seed, trick, answers)};
     };
-    return mesh_.emplace(MeshSetup{.duration = 50s, .toml = toml, .own_delays = true, .launcher = launch});
+    return mesh_.emplace(
+        MeshSetup{.seed = luck, .duration = 50s, .toml = toml, .own_delays = true, .launcher = launch});
   }
   // After the pests have come, six viewers crash, and ten more join.
   static std::string churn_beside(int pests) {
@@ -166,6 +167,17 @@ TEST_F(Pests, FalseDeadlinesDoNotSlowTheMesh) {
   const double in_peace_ms = begin(Trick::kDeadlines, churn_beside(0)).figure("decode_p99_ms");
   EXPECT_LT(slowest_ms, 2 * in_peace_ms);
   known_issue([&] { EXPECT_LT(slowest_ms, 1.1 * in_peace_ms); });
+}
+
+// The story above is among the luckier ones. This looks for the first that is not.
+TEST_F(Pests, FalseDeadlinesDoubleTheSlowestDecodingOnNoSeed) {
+  double slowdown = 0;
+  for (std::uint64_t seed = 2; seed <= 8 && slowdown < 2; ++seed) {
+    const double slowest_ms = begin(Trick::kDeadlines, churn_beside(24), seed).figure("decode_p99_ms");
+    slowdown = slowest_ms / begin(Trick::kDeadlines, churn_beside(0), seed).figure("decode_p99_ms");
+    EXPECT_LT(slowdown, 4) << seed;
+  }
+  known_issue([&] { EXPECT_LT(slowdown, 2); });
 }
 
 TEST_F(Pests, PacketsThatNobodyOrderedDoNotMakeOverTwentyNeighbors) {
