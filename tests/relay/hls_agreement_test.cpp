@@ -23,7 +23,8 @@ std::vector<Segment> draw_event(Random& random, int gop) {
     shift += reconnects ? 1min : 0s;
     const bool is_keyframe = reconnects || number == last_keyframe + gop || random.chance(0.01);
     if (is_keyframe) last_keyframe = number;
-    const Bytes media = join({is_keyframe ? tables() : Bytes{}, frame(1, is_keyframe, number * kFrame + shift)});
+    const Bytes media =
+        join({is_keyframe ? tables() : Bytes{}, frame(1, is_keyframe, number * kFrame + shift)});
     const EventTime born{1'800'000'000s + number * kFrame};
     segments.push_back(marked(origin, {number, born, is_keyframe, media.size(), media}));
   }
@@ -81,6 +82,7 @@ TEST(HlsAgreement, ServersAgreeOnAnyKeyframesAndKeepTheirTargetDuration) {
     EXPECT_LE(*playlists.targets.rbegin(), std::max(std::round(to_seconds(gop * kFrame + 400ms)), 2.0));
     grown += playlists.targets.size() > 1 ? 1 : 0;
   }
+  EXPECT_LE(grown, 12);
   known_issue([&] { EXPECT_EQ(grown, 0); });
 }
 

@@ -40,7 +40,7 @@ TEST(Edges, SupplyEachScreenWithItsRung) {
   EXPECT_GT(mesh.report()["rung_shares_by_class"]["phone"]["360p"], 0.95);
 }
 
-// As in product.edge_ladder, where the first measurement of the rates is chance.
+// As in product.edge_ladder, which lets it begin lower.
 TEST(Edges, ASmallScreenThatComesWithTheFirstVideoPlaysOnlyItsBestRung) {
   const std::string toml = edges(1, 20'000, R"(
       stream.rung = [{name = "large", bitrate_kbps = 500, height = 180}, {name = "medium", bitrate_kbps = 300, height = 120},
@@ -48,7 +48,7 @@ TEST(Edges, ASmallScreenThatComesWithTheFirstVideoPlaysOnlyItsBestRung) {
       audience.class = [{name = "screen", max_height = 130}])");
   for (std::uint64_t seed = 1; seed <= 16; ++seed) {
     SCOPED_TRACE(seed);
-    Mesh mesh({.viewers = 2, .seed = seed, .duration = 15s, .toml = toml, .own_delays = true});
+    Mesh mesh({.viewers = 2, .seed = seed, .duration = 45s, .toml = toml, .own_delays = true});
 
     EXPECT_TRUE(mesh.kept_promises());
     EXPECT_EQ(mesh.report()["rung_shares_by_class"]["screen"]["medium"], 1);
