@@ -14,7 +14,7 @@ Someone who had written none of these changes read their diffs.
 | `simulate-known` | Only promise 3 may break, for at most a quarter of the viewers. | Stricter. |
 | The longest simulated stories | Their guard against hangs is 1,200 s, since they run beside the compilers. It was 300 s. | As strict. They run on virtual time, so the guard judges nothing. |
 | `last_pictures` | Its first form tried up to 12 times. It runs once, and lets a slow transcoder join at a later keyframe. | Stricter without the retries. It does not judge the rung's start, and its end is exact. [It needs idle cores, and an End at once](bugs/a-rungs-last-pictures.md). |
-| `event_ledger`, "a match that nobody could publish" | Its first End may be a 202 that names a silent partner. | Right by docs/api.md, and the later 200s and exact exports stand. As first written it also took other holes beside the partner's. |
+| `event_ledger`, "a match that nobody could publish" | Its first End may be a 202 that names a silent partner. | Right by docs/api.md, and the later 200s and exact exports stand. It was looser in taking any state and other holes too, and now takes neither. |
 | `Pests.FalseDeadlinesDoNotSlowTheMesh` | None. | Its bound, twice the time in peace, holds by its seed. It stays, and a sibling goes through seeds 2 to 8 until one fails it: an expected failure, bounded at four times. It finds 3.4. |
 
 ## Older tests that had become weaker
