@@ -136,6 +136,9 @@ class EdgeHost {
     site_->describe(page_.read(registration_.bulletin()).value_or(PageDetails{options_.title}),
                     registration_.viewers());
     site_->set_route({plan.open_shards, tracking::urls_of(registration_.neighbors()), plan.base});
+    std::vector<Address> others;
+    for (const tracking::EdgeContact& edge : registration_.neighbors()) others.push_back(edge.first_shard);
+    site_->set_other_edges(others);
   }
 
   [[nodiscard]] std::string url() const {

@@ -15,6 +15,12 @@ void DoorSocket::add(tracking::Door& door) {
   doors_.push_back(&door);
 }
 
+void DoorSocket::ask_witnesses(FeedWatch& watch) {
+  watch_ = &watch;
+  for (const Address& witness : watch.tick())
+    socket_.queue(witness, tracking::encode(channel_, watch.question(), socket_.send_buffer()));
+}
+
 void DoorSocket::exchange(Instant now) {
   // A crowd draws an answer for each request.
   constexpr int kMostBatches = 16;
@@ -24,6 +30,8 @@ void DoorSocket::exchange(Instant now) {
     count = datagrams.size();
     for (const Datagram& datagram : datagrams) {
       const auto message = tracking::decode(channel_, datagram.bytes);
+      if (message && watch_ != nullptr && std::holds_alternative<tracking::Progress>(*message))
+        watch_->hear(datagram.from, std::get<tracking::Progress>(*message));
       if (!message || !std::holds_alternative<tracking::SeatAnswer>(*message)) continue;
       for (tracking::Door* door : doors_) door->handle_answer(now, std::get<tracking::SeatAnswer>(*message));
     }

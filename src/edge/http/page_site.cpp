@@ -84,6 +84,11 @@ void PageSite::set_standing_by(bool stands_by) {
   hls_is_stale_ = hls_is_stale_ || stands_by;
 }
 
+void PageSite::set_outage(Outage outage) {
+  outage_ = outage;
+  stream_.set_outage(outage);
+}
+
 void PageSite::describe(const PageDetails& details) {
   // To an edge that has missed the End, the beacons show only a restart. Its streams' video has expired.
   if (event_id_ != 0 && details.event > event_id_ && event_ && !has_seen_end()) {
@@ -132,6 +137,14 @@ http::Response PageSite::serve_hls(const http::Request& request) {
   if (request.path.ends_with(kHlsPlaylistName) ? !event_ || hls_is_stale_
                                                : !event_ && request.path.ends_with(".ts"))
     return {.status = 503, .body = "this server has no live video\n", .cache = "no-store"};
+  if (outage_ == Outage::kCutOff && request.path.ends_with(kHlsPlaylistName)) {
+    // Some players give up at the first refusal, and the video may be back in a moment.
+    return {.status = 503,
+            .body = "this server gets no video from the origin\n",
+            .cache = "no-store",
+            .hold = 2s,
+            .recheck = StreamSite::kTick};
+  }
   http::Response response = hls_.respond(host_now(), wall_clock(), request);
   if (response.status == 200 && hls_players_.size() < kMaxPlayers)
     hls_players_[{request.from.ip}] = host_now();

@@ -37,6 +37,7 @@ class PageSite {
   void show(const ViewerEvent& event);
   // While a partner publishes in this origin's place.
   void set_standing_by(bool stands_by);
+  void set_outage(Outage outage);
   // Drops all live video, and serves none until the next set_event(). That calls it for each new event.
   void forget_event();
 
@@ -47,6 +48,7 @@ class PageSite {
   [[nodiscard]] StreamSite& stream() { return stream_; }
   [[nodiscard]] HlsSite& hls() { return hls_; }
   [[nodiscard]] int hls_players() const { return static_cast<int>(hls_players_.size()); }
+  [[nodiscard]] bool is_on_air() const { return event_ && !has_seen_end(); }
   [[nodiscard]] bool has_seen_end() const { return event_ && event_->beacon.beacon.end; }
   [[nodiscard]] DoorSocket& doors() { return doors_; }
   // Null unless it is offered.
@@ -68,6 +70,7 @@ class PageSite {
   std::uint32_t event_id_ = 0;              // As in PageDetails.
   SegmentId first_ = 0;                     // Lower numbers are an earlier event's.
   bool hls_is_stale_ = false;               // A partner has published since its last segment.
+  Outage outage_ = Outage::kNone;
   DoorSocket doors_;
   std::unique_ptr<past::Site> past_;
 };

@@ -12,9 +12,12 @@
 namespace mixcast {
 
 struct RelaySite::Site {
-  Site(const ChannelId& id, DoorSocket socket) : channel(id), net(id), page(id, std::move(socket)) {}
+  Site(const ChannelId& id, DoorSocket socket) : channel(id), net(id), page(id, std::move(socket)) {
+    set_other_edges({});
+  }
 
   ChannelId channel;
+  FeedWatch feed{static_cast<std::uint32_t>(derive_random(real_crypto(), fresh_seed(), "token").next())};
   NetSite net;
   PageSite page;
   StreamSite& stream = page.stream();
@@ -53,8 +56,17 @@ struct RelaySite::Site {
     if (has_past) page.description()["rewind"] = nlohmann::json::object();
   }
 
+  void set_other_edges(std::vector<Address> witnesses) {
+    std::ranges::copy(page.doors().trackers(), std::back_inserter(witnesses));
+    feed.set_witnesses(std::move(witnesses));
+  }
+
   void tick(Instant now) {
+    static_assert(StreamSite::kTick == FeedWatch::kPeriod);
+    if (!page.is_on_air()) feed.reset();
+    page.doors().ask_witnesses(feed);
     page.tick(now);
+    page.set_outage(feed.outage());
     if (page.past() != nullptr) note_past(page.past()->store());
     const std::scoped_lock lock{stats_mutex};
     stats = stream.stats(now);
@@ -127,6 +139,10 @@ void RelaySite::share_uplink(Rate uplink, Rate used) {
   server_->http().post([site = site_, spare] { site->page.past()->set_bandwidth(spare); });
 }
 
+void RelaySite::set_other_edges(const std::vector<Address>& edges) {
+  server_->http().post([site = site_, edges] { site->set_other_edges(edges); });
+}
+
 void RelaySite::set_route(const StreamSite::Route& route) {
   server_->http().post([site = site_, route] { site->page.set_route(route); });
 }
@@ -174,6 +190,8 @@ StreamSite::Stats RelaySite::stats() const {
 void RelaySite::add(const Body& body) {
   server_->http().post([site = site_, body, event = relay_->trackers().event_state(host_now())] {
     site->set_event(event);
+    site->feed.reset();
+    site->page.set_outage(Outage::kNone);
     site->page.add(host_now(), body);
     if (body.header().size != 0) site->net.add(host_now(), body, event ? event->secrets : std::nullopt);
   });

@@ -22,6 +22,8 @@ class RelaySite {
   void offer_past(const past::UpstreamOptions& options);
   // Gives the past what live viewers, who now take `used`, leave of `uplink`. Call it at least once a second.
   void share_uplink(Rate uplink, Rate used);
+  // A shard of each. They tell whether the event goes on while this server has no video.
+  void set_other_edges(const std::vector<Address>& edges);
   void set_route(const StreamSite::Route& route);
   // For event.json. `viewers` are those of the whole event.
   void describe(const PageDetails& details, int viewers);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/fair_share.h"
+#include "edge/http/feed_watch.h"
 #include "edge/http/stream_cursor.h"
 #include "edge/http/stream_rungs.h"
 #include "edge/tracker/door.h"
@@ -43,6 +44,8 @@ class StreamSite {
   void forget_event();
   // While a partner publishes in this origin's place, viewers are sent on.
   void set_standing_by(bool stands_by);
+  // In any outage newcomers are sent on, and if this server is cut off, all viewers.
+  void set_outage(Outage outage);
   void set_route(Route route);
   // What all streams together may take. It turns newcomers away, and ends no stream.
   // Those who cannot reach the mesh are let in beyond that, while all streams fit in `for_confined`.
@@ -113,6 +116,9 @@ class StreamSite {
   }
   [[nodiscard]] http::Response full() const { return refusal(503, "full", "this server is full"); }
   [[nodiscard]] http::Response no_event() const { return refusal(503, "waiting", "no event is on"); }
+  [[nodiscard]] http::Response no_video() const {
+    return refusal(503, "waiting", "this server gets no video from the origin");
+  }
   [[nodiscard]] http::Response standing_by() const {
     return refusal(503, "waiting", "this server is the standby");
   }
@@ -141,6 +147,7 @@ class StreamSite {
   Stats stats_;
   bool draining_ = false;
   bool stands_by_ = false;
+  Outage outage_ = Outage::kNone;
   Instant joined_ = kNever;  // The event.
 };
 

@@ -18,7 +18,8 @@ constexpr Duration kLongestIdle = 4s;
 
 // A server that starts after the End begins the next event.
 Duration rest_beside(const Head& head) { return head.ended ? kRestAfterFailure / 6 : kRestAfterFailure; }
-auto progress_of(const Head& head) { return std::pair{head.to, head.ended}; }
+// But it has nothing to offer yet, so the replay of a partner that still serves it comes first.
+auto progress_of(const Head& head) { return std::tuple{!head.event.empty(), head.to, head.ended}; }
 
 class Upstream final : public Source {
  public:
@@ -33,6 +34,7 @@ class Upstream final : public Source {
   // An origin that is cut off from its partners still answers, so the others are asked when one has no news.
   Answer fetch_head(const std::string& folder, const std::stop_token& stop) override {
     Answer best;
+    std::string chosen;
     for (const std::string& origin : origins()) {
       if (stop.stop_requested()) break;
       if (best.head && failed_.contains(origin) && host_now() < failed_[origin] + rest_beside(*best.head))
@@ -42,11 +44,13 @@ class Upstream final : public Source {
       const std::optional<Head> head = verify_head(channel_, got.body);
       if (!head && got.status != 503) failed_[origin] = host_now();
       if (!head || (best.head && progress_of(*head) <= progress_of(*best.head))) continue;
-      follow(origin);
+      chosen = origin;
       best = {Kind::kFound, std::move(got.body), false, head};
+      if (head->event.empty()) continue;
       if (head->last != std::exchange(newest_, head->last)) news_at_ = host_now();
       if (host_now() - news_at_ < kLongestQuiet) break;
     }
+    if (best.head) follow(chosen);
     return best;
   }
 

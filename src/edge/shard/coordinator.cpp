@@ -57,7 +57,8 @@ Coordinator::Plan Coordinator::update(Instant now, const Survey& survey) {
                            .streams = Rate::kbps(beside_shards / config_.shards),
                            .stream_viewers = 1.0 * survey.http_viewers / config_.shards,
                            .elsewhere = registration_.neighboring_shards(),
-                           .edge_list = registration_.edge_list()},
+                           .edge_list = registration_.edge_list(),
+                           .newest = report_.newest},
             .stream_bandwidth = Rate::kbps(std::min(beside_udp, by_cpu)),
             .bandwidth_to_resume = Rate::kbps(
                 std::min(std::max(config_.uplink.to_kbps() * kMostToResume - udp_.kbps, 0.0), by_cpu))};

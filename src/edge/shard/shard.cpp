@@ -29,6 +29,7 @@ void Shard::update(Instant now, const ShardConditions& conditions) {
     steer(now, conditions.event->level);
   }
   if (conditions.drained && leave_at_ == kNever) handle_stop(now);
+  tracker_.set_newest(conditions.newest);
   tracker_.set_edge_list(conditions.edge_list);
   const AudienceSummary audience = tracker_.audience();
   cpu_.update(now, {conditions.busy, 1.0 * relay_.booked_lanes() / wire::kLanes, tracker_.stats().joins,

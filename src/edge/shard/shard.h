@@ -27,6 +27,7 @@ struct ShardConditions {
   std::vector<Address> elsewhere;  // Shards of other edges that have room.
   tracking::EdgeList edge_list;
   bool drained = false;  // By the organizer. It counts as a stop.
+  SegmentId newest = 0;  // That the edge has.
 };
 
 struct ShardStats {

@@ -81,6 +81,7 @@ bool Tracker::is_proven(Instant now, const Address& from, const Message& message
     return cookies_.check(now, from, request->cookie).has_value();
   if (const auto* edge = std::get_if<SignedEdgeReport>(&message))
     return cookies_.check(now, from, edge->report.cookie).has_value();
+  if (std::holds_alternative<Progress>(message)) return false;
   const auto* announce = std::get_if<Announce>(&message);
   return announce == nullptr ||
          (announce->signed_claim && cookies_.check(now, from, announce->signed_claim->claim.cookie));
@@ -104,6 +105,8 @@ void Tracker::serve(Instant now, const Datagram& datagram, const std::optional<M
     door_.handle_answer(now, std::get<SeatAnswer>(*message));
   } else if (message && std::holds_alternative<EdgeList>(*message) && !config_.shard_relay) {
     take_edge_list(datagram.from, std::get<EdgeList>(*message));
+  } else if (message && std::holds_alternative<Progress>(*message)) {
+    tell_progress(now, datagram.from, std::get<Progress>(*message));
   } else if (copy && is_sibling(copy->secret) && copy->browser.browser) {
     handle_copy(now, datagram.from, *copy);
   } else if (errand && is_sibling(errand->secret) && errand->browser.browser && !errand->message.empty()) {

@@ -96,6 +96,7 @@ class Tracker final : public Node {
 
   // These are for a shard, which no origin announces to.
   void follow(Instant now, const EventState& event);
+  void set_newest(SegmentId at_edge) { newest_ = at_edge; }
   void set_level(Level level, bool one_quality);
   void set_edge_list(const tracking::EdgeList& list) { edge_list_ = list; }
   // For so many more joiners. Others are referred `elsewhere`, or else back to the link's trackers.
@@ -133,6 +134,7 @@ class Tracker final : public Node {
   void handle_announce(Instant now, const Datagram& datagram, const tracking::Announce& announce);
   void handle_request(Instant now, const Address& from, const Request& request);
   void handle_statement(Instant now, const Address& from, const tracking::Statement& statement);
+  void tell_progress(Instant now, const Address& to, const tracking::Progress& question);
   void handle_edge(Instant now, const Address& from, const tracking::SignedEdgeReport& held);
   void ask_for_edge_list(Instant now);
   void take_edge_list(const Address& from, const tracking::EdgeList& list);
@@ -191,6 +193,7 @@ class Tracker final : public Node {
   std::map<Rung, tracking::Ledger> rung_ledgers_;
   Level level_;
   Rate usual_claim_;  // Of an uplink, in a ladder.
+  SegmentId newest_ = 0;
   Rung lent_rung_ = kWholeStream;
   bool one_quality_ = false;  // The origin has published without a ladder.
   tracking::Outbox outbox_;

@@ -58,6 +58,11 @@ void Tracker::handle_edge(Instant now, const Address& from, const SignedEdgeRepo
     send(now, from, edge_list_);
 }
 
+void Tracker::tell_progress(Instant now, const Address& to, const Progress& question) {
+  if (!question.is_answer)
+    send(now, to, Progress{question.token, true, config_.shard_relay ? newest_ : published(now)});
+}
+
 void Tracker::ask_for_edge_list(Instant now) {
   if (now - asked_for_list_ < kListPeriod) return;
   asked_for_list_ = now;

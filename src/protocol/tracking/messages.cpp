@@ -309,6 +309,13 @@ void layout(Io& io, Field<Io, EdgeAnswer>& answer) {
 }
 
 template <typename Io>
+void layout(Io& io, Field<Io, Progress>& progress) {
+  io.u32(progress.token);
+  io.flags(progress.is_answer);
+  io.u48(progress.newest);
+}
+
+template <typename Io>
 void layout(Io& io, Field<Io, DocumentPiece>& piece) {
   io.u32(piece.token);
   layout(io, piece.place);

@@ -303,9 +303,16 @@ struct SeatAnswer {
   std::uint64_t refused = 0;  // A bit for each claim.
 };
 
+// From a web server that gets no video, to trackers and shards. The answer has the same size.
+struct Progress {
+  std::uint32_t token = 0;
+  bool is_answer = false;
+  SegmentId newest = 0;  // That the one who answers knows to be published.
+};
+
 using Message = std::variant<Request, Reply, Introduce, Knock, Announce, Status, Statement, Verdicts,
                              VersionNotice, Copy, Errand, Referral, SignedEdgeReport, EdgeAnswer, EdgeList,
-                             SeatClaims, SeatAnswer, EdgeHosts, DocumentPiece>;
+                             SeatClaims, SeatAnswer, EdgeHosts, DocumentPiece, Progress>;
 
 // Of what comes from a host that has a tracker, these are for our tracker: an Announce, a Copy, an Errand or
 // an EdgeList.
