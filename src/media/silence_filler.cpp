@@ -2,9 +2,7 @@
 
 #include <bitstream/mpeg/ts.h>
 
-#include "media/audio_frame.h"
 #include "media/pes_writer.h"
-#include "media/silence.h"
 
 namespace mixcast {
 namespace {
@@ -16,7 +14,14 @@ constexpr std::int64_t kLongestFill = StreamTimeline::kMostStepAhead + kPatience
 // After so many, it is only the audio that has another clock.
 constexpr int kMostStrays = 8;
 
+// Until a track's first frame. Both are stereo at 48 kHz.
+constexpr std::array<std::uint8_t, 7> kUsualAac{0xff, 0xf1, 0x4c, 0x80, 0, 0x1f, 0xfc};
+constexpr std::array<std::uint8_t, 7> kUsualMp3{0xff, 0xfb, 0x14};
+
 bool is_aac(const ElementaryStream& stream) { return stream.syntax() == ElementaryStream::Syntax::kAdts; }
+bool is_filled(const ElementaryStream& stream) {
+  return is_aac(stream) || stream.type == 3 || stream.type == 4;
+}
 
 }  // namespace
 
@@ -26,7 +31,7 @@ Bytes SilenceFiller::pass(ByteView media) {
   for (const TsPacket packet : ts_packets(media)) {
     const PacketReading& reading = reader_.add(packet);
     if (reading.is_repeat) continue;
-    if (reading.track != nullptr && is_aac(*reading.track)) {
+    if (reading.track != nullptr && is_filled(*reading.track)) {
       pass_audio(packet, reading, out);
       continue;
     }
@@ -44,11 +49,18 @@ void SilenceFiller::skip() {
   for (auto& [pid, track] : tracks_) track.next_pts = track.quiet_since = std::nullopt;
 }
 
+SilenceFiller::Track& SilenceFiller::track_of(const ElementaryStream& stream) {
+  Track& track = tracks_[stream.pid];
+  if (std::exchange(track.type, stream.type) != stream.type)
+    track.silence = *silence_like(stream, is_aac(stream) ? kUsualAac : kUsualMp3);
+  return track;
+}
+
 void SilenceFiller::note_picture(const AccessUnit& picture, Bytes& out) {
   if (picture.jumps) skip();
   for (const ElementaryStream& stream : reader_.tables().streams()) {
-    if (!is_aac(stream)) continue;
-    Track& track = tracks_[stream.pid];
+    if (!is_filled(stream)) continue;
+    Track& track = track_of(stream);
     track.next_pts = track.next_pts.value_or(picture.dts);
     track.quiet_since = track.quiet_since.value_or(picture.dts);
     if (track.filling || ticks_between(*track.quiet_since, picture.dts) > kPatience)
@@ -58,15 +70,14 @@ void SilenceFiller::note_picture(const AccessUnit& picture, Bytes& out) {
 
 bool SilenceFiller::drops(Track& track, std::int64_t pts) const {
   const std::int64_t step = ticks_between(track.next_pts.value_or(pts), pts);
-  const std::int64_t frame = read_adts_header(silent_aac_frame(track.header)).ticks();
-  if (track.filling && 2 * step < -frame && step > -kLongestFill) return true;
+  if (track.filling && 2 * step < -track.silence.ticks && step > -kLongestFill) return true;
   const bool jumps = reader_.video_pid() && (step < -kPatience || step > kLongestFill);
   track.strays = jumps ? track.strays + 1 : 0;
   return jumps && track.strays <= kMostStrays;
 }
 
 void SilenceFiller::pass_audio(const TsPacket& packet, const PacketReading& reading, Bytes& out) {
-  Track& track = tracks_[packet.pid()];
+  Track& track = track_of(*reading.track);
   if (packet.starts_unit()) track.dropping = packet.dts() && drops(track, *packet.dts());
   if (track.dropping && !packet.payload().empty()) {
     track.added = (track.added + 15) % 16;
@@ -78,8 +89,8 @@ void SilenceFiller::pass_audio(const TsPacket& packet, const PacketReading& read
     track.quiet_since.reset();
   }
   for (const AccessUnit& frame : reading.finished) {
-    copy_bytes(ByteView{frame.bytes}.first(track.header.size()), track.header);
-    track.next_pts = frame.pts + frame.duration;
+    if (auto silence = silence_like(*reading.track, frame.bytes)) track.silence = std::move(*silence);
+    track.next_pts = frame.pts + length_of_sound(*reading.track, frame);
   }
   track.counter = (packet.counter() + track.added + 1) % 16;
   out.insert(out.end(), packet.bytes().begin(), packet.bytes().end());
@@ -90,8 +101,7 @@ void SilenceFiller::fill(int pid, std::int64_t until, Bytes& out) {
   Track& track = tracks_[pid];
   std::int64_t& pts = *track.next_pts;
   if (ticks_between(pts, until) > kLongestFill) return;
-  const Bytes frame = silent_aac_frame(track.header);
-  const std::int64_t length = read_adts_header(frame).ticks();
+  const auto& [frame, length] = track.silence;
   for (; 2 * ticks_between(pts, until) >= length; pts += length) {
     track.added = (track.added + 1) % 16;
     track.filling = true;

@@ -1,14 +1,15 @@
 #pragma once
 
+#include "media/silence.h"
 #include "media/stream_reader.h"
 
 namespace mixcast {
 
 // HLS players wait for every track that the PMT lists, so audio that stops would stop their picture too. This
-// puts silent frames into each AAC track of the main program while pictures come without it. It also leaves
-// out packets that were sent twice, which those players take for damage, and audio that would go back in
-// time: what silence has replaced, and what a new encoder sends before its first picture. Any other stream
-// passes unchanged.
+// puts silent frames into each AAC or MPEG audio track of the main program while pictures come without it. It
+// also leaves out packets that were sent twice, which those players take for damage, and audio that would go
+// back in time: what silence has replaced, and what a new encoder sends before its first picture. Any other
+// stream passes unchanged.
 class SilenceFiller {
  public:
   // Each segment, in order.
@@ -18,8 +19,8 @@ class SilenceFiller {
 
  private:
   struct Track {
-    // Of its latest frame. Until then: AAC-LC, 48 kHz, stereo.
-    std::array<std::uint8_t, 7> header{0xff, 0xf1, 0x4c, 0x80, 0, 0x1f, 0xfc};
+    int type = 0;
+    Silence silence;  // Like its latest frame.
     std::optional<std::int64_t> next_pts;
     std::optional<std::int64_t> quiet_since;  // The DTS of the first picture after its latest packet.
     bool filling = false;
@@ -30,6 +31,7 @@ class SilenceFiller {
     int added = 0;    // Packets, modulo 16.
   };
 
+  [[nodiscard]] Track& track_of(const ElementaryStream& stream);
   void note_picture(const AccessUnit& picture, Bytes& out);
   [[nodiscard]] bool drops(Track& track, std::int64_t pts) const;
   void pass_audio(const TsPacket& packet, const PacketReading& reading, Bytes& out);

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include "media/chunker.h"
+#include "origin/archive/notes.h"
 
 namespace mixcast {
 namespace {
@@ -23,7 +24,11 @@ std::optional<ChunkMark> ChunkMarkFile::read(EventTime now) const {
   if (!bytes || bytes->size() != kFileBytes) return std::nullopt;
   Reader in{*bytes};
   const std::uint64_t age_us = static_cast<std::uint64_t>(now.time_since_epoch() / 1us) - in.u64();
-  return age_us <= kOldest / 1us ? std::optional{read_chunk_mark(in)} : std::nullopt;
+  if (age_us > kOldest / 1us) return std::nullopt;
+  // The next event's numbers jump, which tells it from a restart at a relay that has missed the End.
+  const std::set<EventTime> ends = read_notes(path_.parent_path()).value_or(Notes{}).times_of_ends();
+  if (ends.lower_bound(now - Duration{age_us}) != ends.end()) return std::nullopt;
+  return read_chunk_mark(in);
 }
 
 void ChunkMarkFile::note(const Segment& segment) {

@@ -4,7 +4,7 @@
 
 #include "edge/http/hls_master.h"
 #include "media/ladder_splitter.h"
-#include "protocol/mesh/segments/layout.h"
+#include "tests/relay/pieces.h"
 #include "tests/support/coded_ladder.h"
 #include "tests/support/marked_hls.h"
 #include "tests/support/packets.h"
@@ -14,17 +14,6 @@ namespace {
 
 using ::testing::HasSubstr;
 using ::testing::Not;
-
-Body piece_of(Rung rung, Segment segment) {
-  const PieceIndex index{segment.id, {{segment.media.size()}}};
-  segment.media.resize(segment.size = segment.media.size() + PieceIndex::bytes_for(1));
-  index.write(segment.media);
-  const EventKey key = real_crypto().event_key({1});
-  return Body::sign(
-      Channel{real_crypto(), key.channel}.in(rung), key,
-      {.id = segment.id, .size = static_cast<std::uint16_t>(segment.size), .keyframe = segment.keyframe},
-      segment, {});
-}
 
 TEST(HlsLadder, ARungWhoseVersionOfASwitchPointIsEmptyIsCutThereToo) {
   HlsLadder hls;

@@ -20,6 +20,7 @@ class OneSeat : public testing::Test {
     bool asks = true;
     bool door_lives = true;
     Duration served{};
+    Door::Use use = Door::Use::kWhole;
   };
 
   Guest& enter(std::uint64_t holder, bool by_http = false) {
@@ -41,7 +42,7 @@ class OneSeat : public testing::Test {
     }
   }
   void step(Guest& guest) {
-    if (guest.asks && guest.door.hold(now_, kSeat, guest.holder, now_ + 1s) == Standing::kGranted)
+    if (guest.asks && guest.door.hold(now_, kSeat, guest.holder, now_ + 1s, guest.use) == Standing::kGranted)
       guest.served += 100ms;
     std::array<std::uint8_t, kMaxDatagram> buffer{};
     while (const auto sent = guest.door.poll_transmit(now_, buffer)) {
@@ -126,7 +127,7 @@ TEST_F(OneSeat, FollowsItsHolderThroughAnyNumberOfMoves) {
 }
 
 TEST_F(OneSeat, LetsItsHolderRewindAtSeveralServersBesideTheStream) {
-  for (int server = 0; server < 3; ++server) enter(1, true).door.set_beside_others();
+  for (int server = 0; server < 3; ++server) enter(1, true).use = Door::Use::kPart;
   const Guest& other = enter(2, true);
   run_for(30s);
   EXPECT_EQ(other.served, 0s);

@@ -9,11 +9,18 @@ namespace {
 constexpr std::size_t kMaxChunkBytes = 32 << 20;
 // Of the last segment before a skip or the end, whose true length no mark tells.
 constexpr Duration kFrame = 33ms;
+// Rungs may differ in their frame rates.
+constexpr Duration kPicturesLeeway = 250ms;
+constexpr std::size_t kChunksToLend = 4;
+// An End and the next Begin take longer.
+constexpr Duration kShortestLeap = 3s;
 
 }  // namespace
 
 void Hls::add(const Segment& segment) {
-  if (skips_.follows_skip(segment) || (open_ && open_->media->size() > kMaxChunkBytes)) cut_short();
+  const bool follows_skip = skips_.follows_skip(segment);
+  has_leapt_ = has_leapt_ || (follows_skip && segment.born - last_born_ > kShortestLeap);
+  if (follows_skip || (open_ && open_->media->size() > kMaxChunkBytes)) cut_short();
   if (segment.chunk) {
     playlist_.set_target(segment.chunk->target_s * 1s);
     finish(segment.chunk->previous_ms * 1ms);
@@ -27,13 +34,15 @@ void Hls::add(const Segment& segment) {
   has_had_captions_ = has_had_captions_ || has_captions(segment.media);
   const Bytes media = filler_.pass(with_audio);
   if (open_) append(media);
+  count_pictures(segment.media);
   if (!skips_.is_undecided()) last_born_ = segment.born;
   last_id_ = segment.id;
 }
 
 void Hls::end() {
   break_off();
-  playlist_.end();
+  has_ended_ = true;
+  if (rung_.empty()) playlist_.end();
 }
 
 void Hls::end_before(std::optional<SegmentId> end) {
@@ -41,13 +50,74 @@ void Hls::end_before(std::optional<SegmentId> end) {
   this->end();
 }
 
+void Hls::choose(std::span<const Hls* const> others, bool is_over) {
+  for (; !unlisted_.empty(); unlisted_.pop_front()) {
+    HlsChunk best = unlisted_.front();
+    for (const Hls* other : others) {
+      if (best.pictures + kPicturesLeeway >= best.length) break;
+      const bool is_behind = other->open_ && other->open_->first <= best.first;
+      if (is_behind && unlisted_.size() == 1 && !is_over) return;
+      const auto lent = other->lend(best.first);
+      if (lent && lent->length >= best.length && lent->pictures > best.pictures + kPicturesLeeway)
+        best = *lent;
+    }
+    best.follows_skip = unlisted_.front().follows_skip;
+    list(std::move(best));
+  }
+  if (has_ended_) playlist_.end();
+}
+
+void Hls::go_on_with(const Hls& other) {
+  if (latest_.empty()) return;
+  for (const HlsChunk& chunk : other.latest_) {
+    if (chunk.first <= last_id_ || chunk.first <= borrowed_) continue;
+    cut_short();
+    list_own();
+    list(*other.lend(chunk.first));
+    std::tie(borrowed_, mark_, has_leapt_) = std::tuple{chunk.first, chunk.mark, false};
+  }
+  if (other.has_ended_) playlist_.end();
+}
+
+std::optional<HlsChunk> Hls::lend(SegmentId first) const {
+  const auto found = std::ranges::find(latest_, first, &HlsChunk::first);
+  if (found == latest_.end()) return std::nullopt;
+  HlsChunk chunk = *found;
+  chunk.name.insert(chunk.name.rfind('.'), "-of-" + (rung_.empty() ? "auto" : rung_));
+  chunk.stands_in = true;
+  return chunk;
+}
+
+// A server plays the whole stream later than it gets a ladder's pieces.
+void Hls::list(HlsChunk chunk) {
+  if (chunk.first > borrowed_) playlist_.add(std::move(chunk));
+}
+
+void Hls::list_own() {
+  for (HlsChunk& chunk : std::exchange(unlisted_, {})) list(std::move(chunk));
+}
+
+void Hls::count_pictures(ByteView media) {
+  for (const TsPacket packet : ts_packets(media)) {
+    const auto dts = packet.dts();
+    if (!dts || (*packet.pes_stream() & 0xf0) != 0xe0) continue;
+    const Duration step =
+        Duration{1s} * ticks_between(std::exchange(last_dts_, dts).value_or(*dts), *dts) / kTsTicksPerSecond;
+    // The step to a chunk's first picture may span an outage.
+    const Duration frame = std::max<Duration>(std::min(step, std::exchange(last_step_, step)), 1ms);
+    if (open_) open_->pictures += open_->pictures == 0s ? frame : std::max(step, Duration{});
+  }
+}
+
 void Hls::begin(const Segment& first) {
   if (broken_) playlist_.expect_skip(*first.chunk);
   open_ = HlsChunk{.name = fmt::format("{}.ts", first.id),
                    .mark = *first.chunk,
-                   .follows_skip = std::exchange(broken_, false)};
+                   .follows_skip = std::exchange(broken_, false),
+                   .first = first.id};
+  mark_ = *first.chunk;
+  has_leapt_ = false;
   first_born_ = first.born;
-  first_id_ = first.id;
   cues_.begin_chunk();
 }
 
@@ -72,13 +142,16 @@ void Hls::finish(Duration length) {
   media.insert(media.begin(), tables.begin(), tables.end());
   open_->length = length;
   if (cues_.has_track()) open_->date = first_born_;
-  playlist_.add_ranges(cues_.finish_chunk(first_born_, length));
-  playlist_.add(*std::exchange(open_, std::nullopt));
+  open_->ranges = cues_.finish_chunk(first_born_, length);
+  latest_.push_back(*open_);
+  if (latest_.size() > kChunksToLend) latest_.pop_front();
+  unlisted_.push_back(*std::exchange(open_, std::nullopt));
+  if (rung_.empty()) list_own();
 }
 
 // Other servers may have more of this chunk, and a cache must not mix them up.
 void Hls::cut_short() {
-  if (open_) open_->name = fmt::format("{}-{}.ts", first_id_, last_id_);
+  if (open_) open_->name = fmt::format("{}-{}.ts", open_->first, last_id_);
   break_off();
 }
 

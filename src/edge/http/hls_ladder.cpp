@@ -9,12 +9,17 @@ namespace mixcast {
 namespace {
 
 constexpr std::size_t kRememberedMarks = 256;
+// More numbers than this may be a restart, of which a tracker tells within so long.
+constexpr SegmentId kLongestGap = 256;
+constexpr Duration kNewsOfARun = 2s;
 
 }  // namespace
 
-void HlsLadder::set_ladder(const Ladder& ladder) {
+void HlsLadder::set_ladder(const Ladder& ladder, SegmentId run) {
+  if (std::exchange(run_, run) != run) earlier_ = ladder_;
   if (ladder == ladder_) return;
   ladder_ = ladder;
+  for (std::size_t place = 0; place < ladder.size(); ++place) places_[ladder[place].name] = place;
   if (!ladder.empty()) master_.reset();
 }
 
@@ -38,6 +43,33 @@ void HlsLadder::add(Instant now, const Body& piece) {
 void HlsLadder::end() {
   advance(true);
   for (auto& [name, hls] : rungs_) hls.end_before(std::nullopt);
+  advance(true);
+  for (auto& [name, hls] : rungs_) hls.choose({}, true);
+}
+
+void HlsLadder::join(Hls& whole) {
+  if (!is_on_) {
+    for (auto& [name, hls] : rungs_) hls.go_on_with(whole);
+  } else if (const auto rungs = nearest_to(0); !rungs.empty()) {
+    whole.go_on_with(*rungs.front());
+  }
+}
+
+std::vector<const Hls*> HlsLadder::nearest_to(std::size_t place) {
+  Ladder order = ladder_;
+  const auto lower = order.begin() + static_cast<std::ptrdiff_t>(std::min(place, order.size()));
+  std::reverse(order.begin(), lower);
+  std::ranges::rotate(order, lower);
+  std::vector<const Hls*> rungs;
+  for (const RungInfo& rung : order) {
+    if (!is_audio(rung)) rungs.push_back(&rung_named(rung.name));
+  }
+  return rungs;
+}
+
+Hls* HlsLadder::rung_of(Rung number, SegmentId id) {
+  const Ladder& ladder = id < run_ ? earlier_ : ladder_;
+  return number <= ladder.size() ? &rung_named(ladder[number - kTopRung].name) : nullptr;
 }
 
 void HlsLadder::unpack(Instant now, const Body& piece, Feed& feed) {
@@ -55,25 +87,39 @@ void HlsLadder::unpack(Instant now, const Body& piece, Feed& feed) {
 
 void HlsLadder::advance(bool is_over) {
   for (auto& [number, feed] : feeds_) {
-    if (number <= ladder_.size()) advance(feed, rung_named(ladder_[number - kTopRung].name), is_over);
+    advance(feed, number, is_over);
     // A rung's name may come after its first pieces.
     while (!feed.waiting.empty() && feed.waiting.back().born - feed.waiting.front().born > kMaxDelay)
       feed.waiting.pop_front();
   }
+  if (ladder_.empty()) return;
+  for (auto& [name, hls] : rungs_) {
+    const std::vector<const Hls*> others = nearest_to(places_[name]);
+    if (find_rung(ladder_, name))
+      hls.choose(name == kAudioRungName ? decltype(others){} : others, is_over);
+    else if (!others.empty())
+      hls.go_on_with(*others.front());
+  }
 }
 
-void HlsLadder::advance(Feed& feed, Hls& hls, bool is_over) {
+void HlsLadder::advance(Feed& feed, Rung number, bool is_over) {
   for (; !feed.waiting.empty(); feed.waiting.pop_front()) {
     Segment& segment = feed.waiting.front();
+    const bool may_be_another_run = feed.last > run_ && segment.id - feed.last > kLongestGap;
+    if (may_be_another_run && !is_over && feed.waiting.back().born - segment.born < kNewsOfARun) return;
+    Hls* hls = rung_of(number, segment.id);
+    if (hls == nullptr && segment.id < run_) continue;
+    if (hls == nullptr) return;
     if (segment.keyframe) {
       const auto mark = marks_.lower_bound(segment.id);
       if (mark == marks_.end() && !is_over && feed.waiting.back().born - segment.born < kMaxDelay) return;
       if (mark != marks_.end() && mark->first == segment.id) segment.chunk = mark->second;
       master_.reset();
     }
-    hls.add(segment);
+    hls->add(segment);
+    feed.last = segment.id;
   }
-  if (feed.has_ended) hls.end_before(feed.end);
+  if (Hls* hls = feed.has_ended ? rung_of(number, run_) : nullptr) hls->end_before(feed.end);
 }
 
 const Hls* HlsLadder::rung_at(std::string_view path) const {
@@ -82,7 +128,6 @@ const Hls* HlsLadder::rung_at(std::string_view path) const {
   return rung == rungs_.end() || slash == std::string_view::npos ? nullptr : &rung->second;
 }
 
-// A rung that has left the ladder keeps only its chunks.
 bool HlsLadder::is_playlist(std::string_view path) const {
   const bool is_current = ladder_.empty() || find_rung(ladder_, path.substr(0, path.find('/')));
   return path == kHlsPlaylistName ||
@@ -127,8 +172,9 @@ std::optional<std::string> HlsLadder::master() {
   std::uint32_t newest = 0;
   for (const HlsVariant& each : variants) newest = std::max(newest, each.chunks.back().mark.sequence);
   std::erase_if(variants, [&](const HlsVariant& each) {
-    return newest - each.chunks.back().mark.sequence > kAwaitedChunks;
+    return each.chunks.back().stands_in || newest - each.chunks.back().mark.sequence > kAwaitedChunks;
   });
+  for (HlsVariant& each : variants) std::erase_if(each.chunks, std::mem_fn(&HlsChunk::stands_in));
   return master_ = master_playlist(variants);
 }
 

@@ -15,20 +15,26 @@ namespace mixcast {
 //   RUNG/LANG/FILE     the same with the audio in that language, whatever its PID
 class HlsLadder {
  public:
-  void set_ladder(const Ladder& ladder);
+  // That of the run which begins there. It is empty while it is not known, and the run's pieces then wait.
+  void set_ladder(const Ladder& ladder, SegmentId run = 0);
   // Each verified piece, in any order. A rung ends with its piece of size 0.
   void add(Instant now, const Body& piece);
   // For the rungs whose own end has not come.
   void end();
+  // Lets the players of whichever has stopped, the ladder or the whole stream, go on with the other.
+  void join(Hls& whole);
 
   // Whether the newest video is a ladder's.
   [[nodiscard]] bool is_on() const { return is_on_; }
+  // Of a rung that is in the ladder, or the master.
   [[nodiscard]] bool is_playlist(std::string_view path) const;
   // Nothing until it has a chunk.
   [[nodiscard]] std::optional<std::string> playlist(std::string_view path);
   // Null if it is not in the window.
   [[nodiscard]] std::shared_ptr<const std::string> chunk(std::string_view path);
   [[nodiscard]] Duration listed_length() const;
+  // Null if the path is in no rung's folder.
+  [[nodiscard]] const Hls* rung_at(std::string_view path) const;
 
  private:
   // The pieces with one number. Another run of the origin may give that to another rung.
@@ -37,6 +43,7 @@ class HlsLadder {
     std::deque<Segment> waiting;
     SegmentId serial = 0;  // Of the last piece,
     SegmentId next = 0;    // and one past its last segment.
+    SegmentId last = 0;    // That has left `waiting`.
     bool has_ended = false;
     std::optional<SegmentId> end;  // If no piece is missing just before it.
   };
@@ -44,17 +51,22 @@ class HlsLadder {
   void unpack(Instant now, const Body& piece, Feed& feed);
   // `is_over`: no more marks will come.
   void advance(bool is_over);
-  void advance(Feed& feed, Hls& hls, bool is_over);
+  void advance(Feed& feed, Rung number, bool is_over);
+  // The rung that has this number in that segment's run. Null if it is not known.
+  [[nodiscard]] Hls* rung_of(Rung number, SegmentId id);
+  // The ladder's rungs with video: from that place down, and then upward.
+  [[nodiscard]] std::vector<const Hls*> nearest_to(std::size_t place);
   [[nodiscard]] Hls& rung_named(const std::string& name) {
-    return rungs_.try_emplace(name, breaks_).first->second;
+    return rungs_.try_emplace(name, name, breaks_).first->second;
   }
-  // Null if the path is in no rung's folder.
-  [[nodiscard]] const Hls* rung_at(std::string_view path) const;
   [[nodiscard]] std::optional<std::string> master();
   [[nodiscard]] std::shared_ptr<const std::string> track_of(const std::shared_ptr<const std::string>& chunk,
                                                             std::string_view folder);
 
   Ladder ladder_;
+  SegmentId run_ = 0;
+  Ladder earlier_;                             // Before that run.
+  std::map<std::string, std::size_t> places_;  // The last that each name had.
   bool is_on_ = false;
   EventTime newest_;
   std::map<Rung, Feed> feeds_;

@@ -18,17 +18,14 @@ void HlsPlaylist::expect_skip(const ChunkMark& mark) {
 }
 
 void HlsPlaylist::add(HlsChunk chunk) {
+  ranges_.insert(ranges_.end(), chunk.ranges.begin(), chunk.ranges.end());
+  while (ranges_.size() > kMostRanges) ranges_.pop_front();
   set_target(target_duration_for(chunk.length));
   fill_up_to(chunk.mark);
   const Entry& entry = chunks_.emplace_back(number(std::move(chunk)));
   if (const std::int64_t lead = entry.discontinuities - entry.mark.discontinuities; lead > breaks_->lead)
     std::tie(breaks_->lead, breaks_->lead_since) = std::pair{lead, entry.sequence};
   slide();
-}
-
-void HlsPlaylist::add_ranges(const std::vector<DateRange>& ranges) {
-  ranges_.insert(ranges_.end(), ranges.begin(), ranges.end());
-  while (ranges_.size() > kMostRanges) ranges_.pop_front();
 }
 
 void HlsPlaylist::end() {
@@ -64,15 +61,23 @@ std::vector<HlsChunk> HlsPlaylist::listed() const {
   return chunks;
 }
 
-std::shared_ptr<const std::string> HlsPlaylist::media(std::string_view name) const {
+const HlsChunk* HlsPlaylist::find(std::string_view name) const {
   const auto found = std::ranges::find(chunks_, name, &Entry::name);
-  return found == chunks_.end() ? nullptr : found->media;
+  return found == chunks_.end() ? nullptr : &*found;
+}
+
+bool HlsPlaylist::is_left_behind(const ChunkMark& next) const {
+  return !chunks_.empty() && (end_listed_ < chunks_.size() || is_far_ahead(next));
+}
+
+// Only a new playlist can leap to the origin's discontinuity number.
+bool HlsPlaylist::is_far_ahead(const ChunkMark& next) const {
+  const std::int64_t step = next.sequence - chunks_.back().sequence;
+  return step > 1 && (step - 1 > kMostGaps || next.discontinuities - chunks_.back().discontinuities > step);
 }
 
 void HlsPlaylist::fill_up_to(const ChunkMark& next) {
-  if (chunks_.empty() || next.sequence - chunks_.back().sequence - 1 > kMostGaps) return;
-  // Only a new playlist can leap to the origin's discontinuity number.
-  if (next.discontinuities - chunks_.back().discontinuities > next.sequence - chunks_.back().sequence) return;
+  if (chunks_.empty() || is_far_ahead(next)) return;
   while (chunks_.back().sequence + 1 < next.sequence) {
     Entry gap = chunks_.back();
     gap.name = fmt::format("missed-{}.ts", ++gap.sequence);

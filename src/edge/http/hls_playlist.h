@@ -21,6 +21,10 @@ struct HlsChunk {
   Duration length{};
   std::shared_ptr<std::string> media = std::make_shared<std::string>();
   std::optional<EventTime> date;  // Only in a stream with cues.
+  std::vector<DateRange> ranges;
+  SegmentId first = 0;
+  Duration pictures{};     // From its first to the end of its last.
+  bool stands_in = false;  // It is another rung's.
 };
 
 // What a ladder's playlists share, so that a chunk has one discontinuity number in all (RFC 8216, 6.2.4).
@@ -45,18 +49,19 @@ class HlsPlaylist {
   // The origin's. It never falls.
   void set_target(std::chrono::seconds target) { target_ = std::max(target_, target); }
   void add(HlsChunk chunk);
-  // Before their chunk.
-  void add_ranges(const std::vector<DateRange>& ranges);
   void end();
 
   // Nothing until there is a chunk.
   [[nodiscard]] std::optional<std::string> text() const;
   [[nodiscard]] bool is_playable() const;
+  // Whether it will be replaced, and not continued, if the next chunk has that mark.
+  [[nodiscard]] bool is_left_behind(const ChunkMark& next) const;
+  [[nodiscard]] Duration target() const { return target_; }
   [[nodiscard]] Duration listed_length() const { return length_of(first_listed_, end_listed_); }
   // Without the gaps.
   [[nodiscard]] std::vector<HlsChunk> listed() const;
   // Null if it is not kept.
-  [[nodiscard]] std::shared_ptr<const std::string> media(std::string_view name) const;
+  [[nodiscard]] const HlsChunk* find(std::string_view name) const;
 
  private:
   struct Entry : HlsChunk {
@@ -65,6 +70,7 @@ class HlsPlaylist {
     bool after_break = false;
   };
 
+  [[nodiscard]] bool is_far_ahead(const ChunkMark& next) const;
   void fill_up_to(const ChunkMark& next);
   [[nodiscard]] Entry number(HlsChunk chunk) const;
   void slide();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "base/address.h"
@@ -15,13 +16,18 @@ namespace mixcast {
 // Some players show the ticket anew for each playlist, and look just like a second player at the same site.
 // So each showing gets a new folder, and only the newest has playlists. The earlier ones keep the chunks that
 // no other folder has served: one player takes a chunk once, and two take it twice.
+//
+// A folder's name vouches for its ticket and its site. So any server with the same key takes the session up,
+// as when one host name leads to several edges, or an edge has restarted.
 class HlsSessions {
  public:
   // A player asks for the playlist at least once a chunk.
   static constexpr Duration kIdle = 15s;
   static constexpr std::size_t kMost = 20'000;
 
-  explicit HlsSessions(const Seed& seed) : seed_(seed) {}
+  explicit HlsSessions(const Seed& seed) : key_(seed) {}
+
+  void set_key(const Seed& key) { key_ = key; }
 
   // Whether that seat can have a session. The one that has been idle longest gives way.
   [[nodiscard]] bool make_room(EventTime now, const std::string& seat);
@@ -31,14 +37,17 @@ class HlsSessions {
   // The session's ticket, always with a holder.
   [[nodiscard]] tl::expected<ticket::Ticket, ticket::Flaw> use(EventTime now, std::string_view folder,
                                                                std::string_view file, const Address& site);
+  // Whether its player takes nearly every chunk here. If it did at two servers, it would be two players.
+  void note_chunk(EventTime now, const std::string& seat, std::uint32_t sequence);
+  [[nodiscard]] bool plays_only_here(EventTime now, const std::string& seat) const;
   // Its holder was refused, and must not keep the true one out.
   void give_up(const std::string& seat);
 
  private:
   struct Session {
     ticket::Ticket ticket;
-    std::string secret;  // Its folders begin with this.
-    std::uint32_t showings = 0;
+    std::string secret;         // Its folders begin with this.
+    std::int64_t shown_ms = 0;  // When the newest was made. It always rises.
     Address opener;
     Address site;
     EventTime next_move;
@@ -46,13 +55,20 @@ class HlsSessions {
     std::vector<std::pair<std::size_t, std::size_t>>
         served;  // Hashes of the last chunks, and of their folders.
     TokenBucket repeats;
+    std::set<std::uint32_t> sequences;  // Of the last chunks.
+    EventTime last_chunk;
 
     [[nodiscard]] std::string folder() const;
     [[nodiscard]] bool follow(EventTime now, const Address& to);
     [[nodiscard]] bool take_chunk(EventTime now, std::string_view by_folder, std::string_view chunk);
   };
 
-  Seed seed_;
+  // Null if another site has the seat.
+  [[nodiscard]] Session* enter(EventTime now, const ticket::Ticket& ticket, const Address& site);
+  void take_up(EventTime now, std::string_view folder, const Address& site);
+  [[nodiscard]] std::string mac_of(std::string_view text, const Address& site) const;
+
+  Seed key_;
   std::map<std::string, Session> sessions_;                // By seat.
   std::map<std::string, std::string, std::less<>> seats_;  // By secret.
 };

@@ -9,23 +9,33 @@ namespace {
 using ticket::Flaw;
 
 constexpr std::string_view kTicketOption = "ticket=";
+constexpr std::size_t kMostPlayers = 100'000;
 
 http::Response refusal(Flaw flaw) { return {.status = 403, .body = fmt::format("{}\n", reason_for(flaw))}; }
 http::Response unavailable(std::string_view why) { return {.status = 503, .body = fmt::format("{}\n", why)}; }
+
+http::Response answer_with(const std::optional<std::string>& playlist) {
+  if (!playlist) return unavailable("no video yet");
+  return {.type = "application/vnd.apple.mpegurl", .body = *playlist};
+}
+
+std::string_view file_of(std::string_view path) { return path.substr(path.rfind('/') + 1); }
 
 }  // namespace
 
 void HlsSite::show(const ViewerEvent& event) {
   if (const auto* played = std::get_if<Played>(&event); played && played->rung == kWholeStream)
     hls_.add(played->segment);
-  if (!std::holds_alternative<Ended>(event)) return;
-  hls_.end_before(end_);
-  ladder_.end();
+  const bool has_ended = std::holds_alternative<Ended>(event);
+  if (has_ended) hls_.end_before(end_);
+  if (has_ended) ladder_.end();
+  ladder_.join(hls_);
 }
 
 void HlsSite::add(Instant now, const Body& piece) {
   if (piece.rung() == kWholeStream && piece.header().size == 0) end_ = piece.header().id;
   ladder_.add(now, piece);
+  ladder_.join(hls_);
 }
 
 // A cache in front may keep only an open event's video.
@@ -47,16 +57,21 @@ Duration HlsSite::still_wanted(Instant host_time) const {
 http::Response HlsSite::route(Instant host_time, EventTime now, const http::Request& request) {
   if (!request.path.starts_with('/')) return http::not_found();
   const std::string_view path = std::string_view{request.path}.substr(1);
-  if (entry_.open) return serve(path);
+  if (entry_.open) return serve(host_time, path, {request.from.ip});
   if (path == kHlsPlaylistName && !checks_.take(host_time, request.from))
     return {.status = 429, .body = "too many tickets at once\n"};
   if (path == kHlsPlaylistName) return open_session(now, request);
   const std::size_t slash = path.find('/');
   if (slash == std::string_view::npos) return refusal(Flaw::kMissing);
-  const auto ticket =
-      sessions_.use(now, path.substr(0, slash), path.substr(slash + 1), site_of({request.from.ip}));
+  const std::string_view file = path.substr(slash + 1);
+  const auto ticket = sessions_.use(now, path.substr(0, slash), file, site_of({request.from.ip}));
   if (!ticket) return refusal(ticket.error());
-  const Standing standing = holds_ ? holds_(*ticket, host_time + HlsSessions::kIdle) : Standing::kGranted;
+  if (const Hls* stream = stream_at(file); stream != nullptr && stream->find(file_of(file)) != nullptr)
+    sessions_.note_chunk(now, ticket->seat, stream->find(file_of(file))->mark.sequence);
+  using enum tracking::Door::Use;
+  const auto use = sessions_.plays_only_here(now, ticket->seat) ? kWhole : kPart;
+  const Standing standing =
+      holds_ ? holds_(*ticket, host_time + HlsSessions::kIdle, use) : Standing::kGranted;
   if (standing == Standing::kRefused) {
     sessions_.give_up(ticket->seat);
     return refusal(Flaw::kInUse);
@@ -64,7 +79,7 @@ http::Response HlsSite::route(Instant host_time, EventTime now, const http::Requ
   // A chunk cannot be taken back, so the trackers answer first.
   if (standing != Standing::kGranted)
     return {.status = 503, .body = "the ticket is being checked\n", .hold = 2s, .recheck = 50ms};
-  return serve(path.substr(slash + 1));
+  return serve(host_time, file, {request.from.ip});
 }
 
 http::Response HlsSite::open_session(EventTime now, const http::Request& request) {
@@ -80,15 +95,36 @@ http::Response HlsSite::open_session(EventTime now, const http::Request& request
   return {.status = 302, .location = fmt::format("{}/{}", *folder, kHlsPlaylistName)};
 }
 
-http::Response HlsSite::serve(std::string_view name) {
-  if (ladder_.is_on() ? ladder_.is_playlist(name) : name == kHlsPlaylistName) {
-    const auto playlist = ladder_.is_on() ? ladder_.playlist(name) : hls_.playlist();
-    if (!playlist || !(ladder_.is_on() || hls_.is_playable())) return unavailable("no video yet");
-    return {.type = "application/vnd.apple.mpegurl", .body = *playlist};
-  }
-  const auto chunk = name.find('/') == std::string_view::npos ? hls_.chunk(name) : ladder_.chunk(name);
+const Hls* HlsSite::stream_at(std::string_view path) const {
+  return path.find('/') == std::string_view::npos ? &hls_ : ladder_.rung_at(path);
+}
+
+http::Response HlsSite::serve(Instant now, std::string_view name, const Address& player) {
+  if (file_of(name) == kHlsPlaylistName) return serve_playlist(now, name, player);
+  const auto chunk = stream_at(name) == &hls_ ? hls_.chunk(name) : ladder_.chunk(name);
   if (chunk == nullptr) return http::not_found();
   return {.type = "video/mp2t", .shared_body = http::SharedBody{*chunk, chunk}};
+}
+
+http::Response HlsSite::serve_playlist(Instant now, std::string_view name, const Address& player) {
+  if (now - swept_ > HlsSessions::kIdle) {
+    swept_ = now;
+    std::erase_if(players_, [&](const auto& each) { return each.second <= now; });
+  }
+  const Hls* stream = stream_at(name);
+  const std::pair listener{player, std::string{name.substr(0, name.find('/'))}};
+  const auto known = players_.find(listener);
+  if (known == players_.end() || known->second <= now) {
+    if (ladder_.is_on() ? !ladder_.is_playlist(name) : stream != &hls_) return http::not_found();
+    if (ladder_.is_on() && stream == &hls_) return answer_with(ladder_.playlist(name));
+  }
+  if (!stream->is_playable()) return answer_with(std::nullopt);
+  if (known != players_.end() || players_.size() < kMostPlayers)
+    players_[listener] = now + HlsSessions::kIdle + stream->target();
+  // Some players give up at a refusal, so they wait until the new video fills a playlist.
+  if (stream->is_in_doubt())
+    return {.status = 503, .body = "no video yet\n", .hold = 5 * stream->target(), .recheck = 250ms};
+  return answer_with(stream->playlist());
 }
 
 }  // namespace mixcast

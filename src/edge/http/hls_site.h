@@ -18,12 +18,15 @@ class HlsSite {
   void show(const ViewerEvent& event);
   // A server plays only one rung, so a ladder comes as verified pieces.
   void add(Instant now, const Body& piece);
-  void set_ladder(const Ladder& ladder) { ladder_.set_ladder(ladder); }
+  void set_ladder(const Ladder& ladder, SegmentId run = 0) { ladder_.set_ladder(ladder, run); }
+  // With those, it serves the sessions that other servers have opened.
+  void set_secrets(const ticket::Secrets& secrets) { sessions_.set_key(secrets.envelopes()); }
   // Until this is known, nobody is served.
   void set_entry(const EntryRule& entry) { entry_ = entry; }
   // `holds` claims a session's seat at the event's other servers until that time.
   using Standing = tracking::Door::Standing;
-  using SeatCheck = std::function<Standing(const ticket::Ticket& ticket, Instant until)>;
+  using SeatCheck =
+      std::function<Standing(const ticket::Ticket& ticket, Instant until, tracking::Door::Use use)>;
   void set_seat_check(SeatCheck holds) { holds_ = std::move(holds); }
   [[nodiscard]] http::Response respond(Instant host_time, EventTime now, const http::Request& request);
   // How long players may go on asking for what is there now. They are some chunks behind.
@@ -32,12 +35,18 @@ class HlsSite {
  private:
   [[nodiscard]] http::Response route(Instant host_time, EventTime now, const http::Request& request);
   [[nodiscard]] http::Response open_session(EventTime now, const http::Request& request);
-  [[nodiscard]] http::Response serve(std::string_view name);
+  [[nodiscard]] http::Response serve(Instant now, std::string_view name, const Address& player);
+  [[nodiscard]] http::Response serve_playlist(Instant now, std::string_view name, const Address& player);
+  // Null if no stream has that folder.
+  [[nodiscard]] const Hls* stream_at(std::string_view path) const;
 
   ChannelId channel_;
   Hls hls_;
   std::optional<SegmentId> end_;  // One past the last segment of `hls_`.
   HlsLadder ladder_;
+  // Which address has lately had which media playlist. Those keep it when the ladder changes.
+  std::map<std::pair<Address, std::string>, Instant> players_;
+  Instant swept_ = kLongAgo;
   Instant last_served_ = kLongAgo;
   EntryRule entry_;
   SeatCheck holds_;

@@ -30,8 +30,8 @@ PageSite::PageSite(const ChannelId& channel, DoorSocket doors)
 
 void PageSite::restart_hls() {
   hls_ = HlsSite{channel_, fresh_seed()};
-  hls_.set_seat_check([this](const ticket::Ticket& ticket, Instant until) {
-    return hls_door_.hold(host_now(), ticket, {}, until);
+  hls_.set_seat_check([this](const ticket::Ticket& ticket, Instant until, tracking::Door::Use use) {
+    return hls_door_.hold(host_now(), ticket, {}, until, use);
   });
 }
 
@@ -56,7 +56,8 @@ void PageSite::set_event(const std::optional<EventState>& event) {
 
 void PageSite::tell_hls(const EventState& event) {
   const Beacon& beacon = event.beacon.beacon;
-  hls_.set_ladder(event.level.ladder);
+  hls_.set_ladder(event.level_is_old ? Ladder{} : event.level.ladder, beacon.first_segment);
+  if (event.secrets) hls_.set_secrets(*event.secrets);
   hls_.set_entry({!beacon.tickets, event.secrets ? std::optional{event.secrets->issuer()} : std::nullopt});
 }
 

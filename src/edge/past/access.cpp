@@ -58,7 +58,7 @@ tracking::Door::Standing Access::take_seat(Instant now, const ticket::Ticket& ti
   Holder& holder = holders_.try_emplace(ticket.seat, asker).first->second;
   if (holder.id != asker.id && now < holder.until) return tracking::Door::Standing::kRefused;
   holder = asker;
-  const auto standing = door_.hold(now, ticket, site, asker.until);
+  const auto standing = door_.hold(now, ticket, site, asker.until, tracking::Door::Use::kPart);
   if (standing == tracking::Door::Standing::kRefused) holders_.erase(ticket.seat);
   return standing;
 }

@@ -18,7 +18,7 @@ class Access {
   // A folder is handed out for so long, and is served for as long again, unless the ticket ends sooner.
   static constexpr Duration kFolderPeriod = 10min;
 
-  explicit Access(const ChannelId& channel) : channel_(channel) { door_.set_beside_others(); }
+  explicit Access(const ChannelId& channel) : channel_(channel) {}
 
   void set_event(const EventState& event);
   [[nodiscard]] bool is_known() const { return is_open_ || secrets_; }

@@ -30,7 +30,7 @@ Door::Door(const Crypto& crypto, const ChannelId& channel, bool by_http, const S
       seed_(seed),
       id_(derive_random(crypto, seed, "door").next()) {}
 
-Door::Standing Door::hold(Instant now, std::uint64_t seat, std::uint64_t holder, Instant until) {
+Door::Standing Door::hold(Instant now, std::uint64_t seat, std::uint64_t holder, Instant until, Use use) {
   if (trackers_.empty()) return Standing::kGranted;
   Entry& entry = seats_[seat];
   if (entry.holder != holder || (!entry.until && entry.standing != Standing::kRefused)) {
@@ -39,13 +39,15 @@ Door::Standing Door::hold(Instant now, std::uint64_t seat, std::uint64_t holder,
              .refused = entry.refused};
   }
   entry.until = until;
+  entry.use = use;
   if (now >= entry.due) claim(now, seat, entry);
   return standing(now, seat);
 }
 
-Door::Standing Door::hold(Instant now, const ticket::Ticket& ticket, const Address& site, Instant until) {
+Door::Standing Door::hold(Instant now, const ticket::Ticket& ticket, const Address& site, Instant until,
+                          Use use) {
   if (!secrets_) return Standing::kGranted;
-  return hold(now, secrets_->tag_of(*crypto_, ticket.seat), holder_of(*crypto_, ticket, site), until);
+  return hold(now, secrets_->tag_of(*crypto_, ticket.seat), holder_of(*crypto_, ticket, site), until, use);
 }
 
 void Door::release(Instant now, std::uint64_t seat) {
@@ -102,7 +104,7 @@ std::optional<Transmit> Door::poll_transmit(Instant now, ByteSpan buffer) {
 void Door::claim(Instant now, std::uint64_t seat, Entry& entry) {
   entry.unanswered = std::min(entry.unanswered, now);
   entry.due = now + (now - entry.unanswered < kPatience ? kRetry : kSlowRetry);
-  const bool stays = entry.standing == Standing::kGranted && !is_beside_others_;
+  const bool stays = entry.standing == Standing::kGranted && entry.use == Use::kWhole;
   queue_.push_back({seat, entry.holder, stays ? Step::kStay : Step::kEnter});
 }
 

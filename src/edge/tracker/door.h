@@ -22,17 +22,21 @@ class Door {
     kGranted,
     kRefused,
   };
+  enum class Use : std::uint8_t {
+    kWhole,
+    // Beside other doors: rewind, or a share of an HLS player's chunks. It keeps out only other holders.
+    kPart,
+  };
 
   Door(const Crypto& crypto, const ChannelId& channel, bool by_http, const Seed& seed);
 
   void set_trackers(std::vector<Address> trackers) { trackers_ = std::move(trackers); }
   void set_secrets(const ticket::Secrets& secrets) { secrets_ = secrets; }
-  // For rewind, which a page uses beside live video, and at several servers. It keeps out only other holders.
-  void set_beside_others() { is_beside_others_ = true; }
 
   // The holder has shown a good ticket, and uses the seat here until then.
-  Standing hold(Instant now, std::uint64_t seat, std::uint64_t holder, Instant until);
-  Standing hold(Instant now, const ticket::Ticket& ticket, const Address& site, Instant until);
+  Standing hold(Instant now, std::uint64_t seat, std::uint64_t holder, Instant until, Use use = Use::kWhole);
+  Standing hold(Instant now, const ticket::Ticket& ticket, const Address& site, Instant until,
+                Use use = Use::kWhole);
   void release(Instant now, std::uint64_t seat);
   [[nodiscard]] Standing standing(Instant now, std::uint64_t seat) const;
 
@@ -48,6 +52,7 @@ class Door {
     Instant due = kLongAgo;        // The next claim.
     Instant unanswered = kNever;   // Since when.
     Instant refused = kLongAgo;
+    Use use = Use::kWhole;
   };
   struct Batch {
     Instant sent;
@@ -61,7 +66,6 @@ class Door {
   const Crypto* crypto_;
   ChannelId channel_;
   bool by_http_;
-  bool is_beside_others_ = false;
   Seed seed_;
   std::uint64_t id_;
   std::vector<Address> trackers_;

@@ -129,6 +129,12 @@ void TrackerClient::check_origin(Instant now) {
 }
 
 void TrackerClient::note_birth(Instant now, EventTime born) {
+  // A relay cannot serve a rung by its name until it knows this run's.
+  if (presence_.relay && level_is_old() && now - extras().asked_for_level >= 250ms) {
+    own_extras().asked_for_level = now;
+    for (TrackerSession& session : sessions_) session.report_now();
+    reschedule(now);
+  }
   last_birth_ = now;
   if (homing_) homing_->note_fed(now);
   if (clock_.known()) clock_.observe_reached(now, born);
@@ -230,6 +236,7 @@ std::optional<EventState> TrackerClient::event_state(Instant now) const {
                    clock_.estimate(now).time_since_epoch() - now.time_since_epoch()};
   if (const auto* secrets = wallet_.secrets()) state.secrets = *secrets;
   state.level = level();
+  state.level_is_old = level_is_old();
   return state;
 }
 
@@ -310,8 +317,10 @@ bool TrackerClient::handle_reply(Instant now, Instant arrived, TrackerSession& s
     if (!joined_ && std::ranges::all_of(sessions_, busy)) report_refusal(now);
     return true;
   }
-  if (reply.level && run_of(reply.edition) == run_of(edition()) && replaces(*reply.level, level()))
-    own_extras().level = *reply.level;
+  if (reply.level && run_of(reply.edition) == run_of(edition())) {
+    own_extras().level_run = run_of(edition());
+    if (replaces(*reply.level, level())) own_extras().level = *reply.level;
+  }
   if (reply.proven) net_closed_ = reply.net_closed;
   if (reply.proven && reply.edition < edition()) session.report_soon();
   if (reply.batch && clock_.known()) take_batch(now, session.address(), reply);

@@ -131,6 +131,8 @@ class TrackerClient {
   // What most clients never have.
   struct Extras {
     Level level;
+    SegmentId level_run = 0;
+    Instant asked_for_level = kLongAgo;
     std::optional<std::string> version_mismatch;
   };
   struct Receipts {
@@ -180,6 +182,9 @@ class TrackerClient {
     return receipts_ ? std::optional{receipts_->highest} : std::nullopt;
   }
   [[nodiscard]] Edition edition() const { return beacon_ ? edition_of(*beacon_) : 0; }
+  [[nodiscard]] bool level_is_old() const {
+    return !level().ladder.empty() && extras().level_run != run_of(edition());
+  }
   [[nodiscard]] const Extras& extras() const;
   [[nodiscard]] Extras& own_extras();
   void push_news(TrackerNews news);
