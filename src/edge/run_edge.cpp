@@ -121,6 +121,7 @@ class EdgeHost {
       survey_.http_booked = site_->stats().rate;
       survey_.http_bytes = site_->load().bytes_sent;
       survey_.http_busy = site_->load().busy;
+      survey_.http_handshaking = survey_.http_busy - site_->load().serving;
     }
     Coordinator::Plan plan = coordinator_->update(now, survey_);
     plan.conditions.drained = draining;

@@ -78,6 +78,7 @@ void SharedServer::apportion() {
     for (const auto count : {&http::Load::bytes_sent, &http::Load::bulk_bytes})
       tenant.load.*count += std::llround(part * static_cast<double>(all.*count - apportioned_.*count));
     tenant.load.busy = all.busy * part / tenant.share;
+    tenant.load.serving = all.serving * part / tenant.share;
   }
   apportioned_ = all;
 }

@@ -48,9 +48,9 @@ Coordinator::Plan Coordinator::update(Instant now, const Survey& survey) {
   const double beside_udp =
       kJoinersShare *
       std::min(std::max(most - udp_.kbps, config_.uplink.to_kbps() * kStreamsShare), uncommitted);
-  const double by_cpu = survey.http_busy > Shard::kMostBusy / 4
-                            ? http_.kbps * Shard::kMostBusy / survey.http_busy
-                            : config_.uplink.to_kbps();
+  const double serving = survey.http_busy - survey.http_handshaking;
+  const double by_cpu =
+      serving > Shard::kMostBusy / 4 ? http_.kbps * Shard::kMostBusy / serving : config_.uplink.to_kbps();
   const double beside_shards = std::max(http_.kbps, survey.http_booked.to_kbps()) + lent_.kbps;
   Plan plan{.conditions = {.event = event,
                            .wall_clock = survey.wall_clock,

@@ -38,6 +38,8 @@ class Coordinator {
     int http_viewers = 0;
     std::uint64_t http_bytes = 0;
     double http_busy = 0;
+    double http_handshaking =
+        0;             // Of that. Those who are refused cause it too, so it is no cost of the streams.
     Rate http_booked;  // By the open streams. What is measured lags a second behind a crowd.
   };
   struct Plan {

@@ -97,7 +97,7 @@ class Server::Threads {
     Load all;
     for (const Worker& worker : workers_)
       all = {all.bytes_sent + worker.bytes_sent(), all.bulk_bytes + worker.bulk_bytes(),
-             std::max(all.busy, worker.busy())};
+             std::max(all.busy, worker.busy()), std::max(all.serving, worker.serving())};
     return all;
   }
   [[nodiscard]] int count() const { return static_cast<int>(workers_.size()); }

@@ -49,6 +49,7 @@ struct Load {
   std::uint64_t bytes_sent = 0;  // In answers and streams, since the start.
   std::uint64_t bulk_bytes = 0;  // They are not among those.
   double busy = 0;               // The busiest thread's share of a core, over about a second.
+  double serving = 0;            // The same without TLS handshakes, which give way to streams.
 };
 
 // Serves on threads of its own, so that no client can delay the mesh. They share out sockets and TLS. The

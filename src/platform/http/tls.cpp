@@ -12,6 +12,25 @@
 namespace mixcast::http {
 namespace {
 
+struct HandshakeClock {
+  Instant entered = kNever;
+  Duration total{};
+};
+
+HandshakeClock& handshake_clock() {
+  thread_local HandshakeClock clock;
+  return clock;
+}
+
+// OpenSSL tells of each step of a handshake, and of each return from it.
+void time_handshake(const SSL* /*connection*/, int where, int /*outcome*/) {
+  if ((where & (SSL_CB_HANDSHAKE_START | SSL_ST_ACCEPT)) == 0) return;
+  HandshakeClock& clock = handshake_clock();
+  const Instant now = steady_now();
+  clock.entered = std::min(clock.entered, now);
+  if ((where & SSL_CB_EXIT) != 0) clock.total += now - std::exchange(clock.entered, kNever);
+}
+
 class TlsTransport final : public Transport {
  public:
   TlsTransport(tcp::socket& socket, asio::ssl::context& context) : stream_(socket, context) {}
@@ -38,6 +57,7 @@ Result<std::shared_ptr<asio::ssl::context>> load(const Certificate& certificate)
   };
   auto context = std::make_shared<asio::ssl::context>(asio::ssl::context::tls_server);
   SSL_CTX_set_min_proto_version(context->native_handle(), TLS1_2_VERSION);
+  SSL_CTX_set_info_callback(context->native_handle(), time_handshake);
   boost::system::error_code error;
   context->use_certificate_chain_file(certificate.chain, error);
   if (!error) context->use_private_key_file(certificate.key, asio::ssl::context::pem, error);
@@ -116,6 +136,8 @@ class Renewing {
 };
 
 }  // namespace
+
+Duration time_in_handshakes() { return handshake_clock().total; }
 
 Result<Connection::MakeTransport> transport_for(const std::optional<Certificate>& certificate) {
   if (!certificate) return Connection::MakeTransport{plain_transport};

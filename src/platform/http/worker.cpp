@@ -7,6 +7,7 @@
 
 #include "platform/http/chunk_queue.h"
 #include "platform/http/guard.h"
+#include "platform/http/tls.h"
 
 namespace mixcast::http {
 namespace {
@@ -176,6 +177,9 @@ void Worker::measure_cpu() {
   const double elapsed = to_seconds(now - std::exchange(swept_, now));
   const double used = to_seconds(cpu_time - std::exchange(cpu_time_, cpu_time));
   busy_ = busy_ + (used - busy_ * elapsed) / std::max(elapsed, 1.0);
+  const double shaken =
+      to_seconds(time_in_handshakes() - std::exchange(handshake_time_, time_in_handshakes()));
+  serving_ = serving_ + (std::max(used - shaken, 0.0) - serving_ * elapsed) / std::max(elapsed, 1.0);
   const bool crowds_streams =
       used > kMostBusy * elapsed && std::ranges::any_of(connections_, &Connection::is_lasting);
   handshake_rate_ = std::clamp(handshake_rate_ * (crowds_streams ? 0.5 : 1.1), kFewestHandshakesPerSecond,

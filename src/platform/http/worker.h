@@ -35,10 +35,11 @@ class Worker {
   // From now on its context runs out of work once the connections have ended.
   void stop() { sweep_timer_.cancel(); }
   [[nodiscard]] asio::io_context& context() { return context_; }
-  // Any thread may call these three.
+  // Any thread may call these four.
   [[nodiscard]] std::uint64_t bytes_sent() const { return bytes_sent_; }
   [[nodiscard]] std::uint64_t bulk_bytes() const { return bulk_bytes_; }
   [[nodiscard]] double busy() const { return busy_; }
+  [[nodiscard]] double serving() const { return serving_; }
 
  private:
   [[nodiscard]] Connection* idlest(const Address& site) const;
@@ -64,6 +65,8 @@ class Worker {
   std::atomic<std::uint64_t> bytes_sent_ = 0;
   std::atomic<std::uint64_t> bulk_bytes_ = 0;
   std::atomic<double> busy_ = 0;
+  std::atomic<double> serving_ = 0;
+  Duration handshake_time_{};
   Instant swept_ = steady_now();
   Duration cpu_time_{};
   asio::io_context context_;  // The connections end with it, so all above outlasts them.
