@@ -63,7 +63,8 @@ void SilenceFiller::note_picture(const AccessUnit& picture, Bytes& out) {
     Track& track = track_of(stream);
     track.next_pts = track.next_pts.value_or(picture.dts);
     track.quiet_since = track.quiet_since.value_or(picture.dts);
-    if (track.filling || ticks_between(*track.quiet_since, picture.dts) > kPatience)
+    // Audio that comes steadily late must be able to catch up with the silence.
+    if ((track.filling && !track.dropping) || ticks_between(*track.quiet_since, picture.dts) > kPatience)
       fill(stream.pid, picture.dts - kPatience, out);
   }
 }
@@ -81,6 +82,7 @@ void SilenceFiller::pass_audio(const TsPacket& packet, const PacketReading& read
   if (packet.starts_unit()) track.dropping = packet.dts() && drops(track, *packet.dts());
   if (track.dropping && !packet.payload().empty()) {
     track.added = (track.added + 15) % 16;
+    track.quiet_since.reset();
     return;
   }
   if (!packet.payload().empty()) {

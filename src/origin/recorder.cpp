@@ -21,7 +21,18 @@ Recorder::Recorder(const OriginOptions& options, const OriginConfig& config, Pub
 
 void Recorder::store(Segment segment) {
   if (lone_past_ && linked_run_ != announcer().first_segment()) link_to_past(segment);
+  if (announcer().pass() != nullptr) note_paid(segment);
   archive_.store(std::move(segment), announcer().term());
+}
+
+// A later run without tickets must not open this one to rewind.
+void Recorder::note_paid(const Segment& segment) {
+  const Witness last = std::exchange(last_paid_, {segment.id, segment.born});
+  const bool is_same_term = std::exchange(paid_term_, announcer().term()) == announcer().term();
+  if (is_same_term && segment.id == last.number + 1 && segment.born - last.born <= kLongestBreak) return;
+  const Note note{NoteKind::kPaid, segment.id};
+  if (!lone_past_) return publisher_.partnership()->member().copier().note_term(note);
+  write_note(options_.data, note).or_else(warn);
 }
 
 void Recorder::link_to_past(Segment& first) {

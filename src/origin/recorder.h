@@ -25,6 +25,7 @@ class Recorder {
 
  private:
   void link_to_past(Segment& first);
+  void note_paid(const Segment& segment);
   [[nodiscard]] EventId event_of(SegmentId last) const;
   [[nodiscard]] const Announcer& announcer() const { return publisher_.origin().announcer(); }
 
@@ -33,6 +34,8 @@ class Recorder {
   Publisher& publisher_;
   std::optional<LonePast> lone_past_;
   std::optional<SegmentId> linked_run_;  // Its first segment is joined to that. After a rival, a new one.
+  Witness last_paid_;
+  Term paid_term_ = 0;
   ArchiveThread archive_;
 };
 

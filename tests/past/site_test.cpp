@@ -179,6 +179,14 @@ TEST_F(PastSite, AReplayIsGoneOnceTheNextEventIsOnAirThoughAnOriginStillOffersIt
   EXPECT_EQ(get("head").status, 503);
 }
 
+TEST_F(PastSite, AnOpenRunServesNothingByTheHeadOfAPaidOne) {
+  const auto secrets = ticket::Secrets::of_event(real_crypto(), key, key.channel);
+  site.set_event({.beacon{{.tickets = secrets.public_keys()}}, .secrets = secrets});
+  ASSERT_EQ(get(ServerKey{secrets}.path_of(slice_at(0s))).status, 200);
+  site.set_event({});
+  EXPECT_EQ(ask(slice_at(0s)).status, 503);
+}
+
 TEST(PastStore, DropsTheLeastRecentlyUsedSlice) {
   const auto source = std::make_shared<CountingSource>();
   Store store{source, kSliceBytes * 7 / 2};

@@ -24,5 +24,16 @@ TEST(Coordinator, TheShardsLeaveRoomForWhatTheFeederSends) {
   EXPECT_NEAR(plan.conditions.streams.to_kbps(), kLent.to_kbps() / config.shards, 30);
 }
 
+TEST(Coordinator, TheHandshakesOfThoseWhoAreRefusedTakeNoRoomFromStreams) {
+  Instant now{1h};
+  const EdgeConfig config{.uplink = Rate::kbps(10'000'000)};
+  const Viewer feeder{now, real_crypto(), {.trackers = {Address::v4(1, 1)}}, {}};
+  Registration registration{real_crypto(), {}, config.credential, {}, {}};
+  Coordinator coordinator{now, config, feeder, registration};
+  const Coordinator::Plan plan =
+      coordinator.update(now += 1s, {.http_bytes = 12'500'000, .http_busy = 0.9, .http_handshaking = 0.7});
+  EXPECT_NEAR(plan.stream_bandwidth.to_kbps(), 100'000 * Shard::kMostBusy / 0.2, 100);
+}
+
 }  // namespace
 }  // namespace mixcast

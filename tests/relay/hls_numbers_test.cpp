@@ -236,6 +236,18 @@ TEST(HlsChunks, AudioThatSilenceHasReplacedIsLeftOutWhenItComesAfterAll) {
       std::ranges::equal(sound_in(fetched_from(hls, 0)), clip.audio, {}, &AccessUnit::pts, &CodedFrame::pts));
 }
 
+TEST(HlsChunks, AudioThatComesSteadilyLateIsHeard) {
+  const CodedClip clip = encode_clip("-c:v libx264 -c:a aac", 6);
+  std::vector<Packer::Timed> sent = Packer{clip, {}}.packets();
+  for (Packer::Timed& each : sent) each.due += TsPacket{each.packet}.pid() == kSoundPid ? 130'000 : 0;
+  std::ranges::stable_sort(sent, {}, &Packer::Timed::due);
+  SilenceFiller filler;
+  Bytes out;
+  for (const Packer::Timed& each : sent) std::ranges::copy(filler.pass(each.packet), std::back_inserter(out));
+  const auto is_heard = [](const AccessUnit& each) { return each.bytes.size() > 30; };
+  EXPECT_GE(std::ranges::count_if(sound_in(out), is_heard), clip.audio.size() * 5 / 6);
+}
+
 TEST(HlsChunks, ANewEncodersAudioStaysOutOfTheLastOnesChunk) {
   const CodedClip clip = encode_clip("-c:v libx264 -c:a aac", 3);
   const std::vector<Packer::Timed> sent = Packer{clip, {}}.packets();

@@ -33,7 +33,7 @@ void Store::refresh_head(Instant now, const std::string& folder, Duration most_a
   if (head_fetch_.valid() && is_done(head_fetch_)) {
     Answer answer = head_fetch_.get();
     head_checked_ = now;
-    if (answer.kind != Kind::kLater && !is_outdated(answer.head)) {
+    if (answer.kind != Kind::kLater && !is_outdated(answer.head) && (is_paid_ || !fetches_paid_head_)) {
       head_heard_ = now;
       head_ = std::move(answer.head);
       head_file_ = std::make_shared<const std::string>(std::move(answer.file));
@@ -42,12 +42,22 @@ void Store::refresh_head(Instant now, const std::string& folder, Duration most_a
   }
   if (head_fetch_.valid() || now - head_asked_ < most_age) return;
   head_asked_ = now;
+  fetches_paid_head_ = is_paid_;
   head_fetch_ = in_background([this, folder] { return source_->fetch_head(folder, stop_.get_token()); });
 }
 
 void Store::note_run(SegmentId first) {
   run_ = first;
-  if (!is_outdated(head_)) return;
+  if (is_outdated(head_)) drop_head();
+}
+
+void Store::set_key(const std::optional<ServerKey>& key) {
+  source_->set_key(key);
+  if (std::exchange(is_paid_, key.has_value()) && !key) drop_head();
+  fetches_paid_head_ = fetches_paid_head_ || is_paid_;
+}
+
+void Store::drop_head() {
   head_.reset();
   head_asked_ = head_checked_ = head_heard_ = kLongAgo;
 }

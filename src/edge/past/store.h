@@ -30,7 +30,8 @@ class Store {
   void refresh_head(Instant now, const std::string& folder, Duration most_age);
   // A run that begins there is on air, so an event that has ended below it is offered no more.
   void note_run(SegmentId first);
-  void set_key(const std::optional<ServerKey>& key) { source_->set_key(key); }
+  // Nothing in an open event. A head that was for ticket holders is then offered no more.
+  void set_key(const std::optional<ServerKey>& key);
   [[nodiscard]] bool has_archive() const { return source_->is_archive(); }
   // The last that came. Nothing if rewind is off, or no source has answered yet.
   [[nodiscard]] const std::optional<Head>& head() const { return head_; }
@@ -53,6 +54,7 @@ class Store {
   [[nodiscard]] Answer fetch_into(http::ArrivingBody& body, const std::string& folder,
                                   const SliceName& name) const;
   [[nodiscard]] bool is_outdated(const std::optional<Head>& head) const;
+  void drop_head();
   void collect_slices(Instant now);
   void drop(Entries::iterator entry);
 
@@ -61,6 +63,8 @@ class Store {
   std::optional<Head> head_;
   File head_file_;
   SegmentId run_ = 0;
+  bool is_paid_ = false;
+  bool fetches_paid_head_ = false;
   Instant head_asked_ = kLongAgo;
   Instant head_checked_ = kLongAgo;
   Instant head_heard_ = kLongAgo;

@@ -42,6 +42,7 @@ enum class NoteKind {
   kBlank,   // The kCutOff with this number holds for good until `time`, when a server came with another disk.
   kBlind,   // At this millisecond, neither etcd nor every partner could tell whether the event had begun.
   kOpened,  // At this millisecond a server entered an event. Kept input from then on is not the last event's.
+  kPaid,    // The run that begins with this segment was for ticket holders.
   kSpare,   // Only between partners: what a file of spares holds. See origin/failover/host/spare_store.h.
 };
 

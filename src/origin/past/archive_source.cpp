@@ -41,6 +41,8 @@ class SliceCutter final : public ArchiveSource {
     horizon_ = horizon;
   }
 
+  void set_key(const std::optional<ServerKey>& key) override { is_open_ = !key; }
+
   Answer fetch_head(const std::string& /*folder*/, const std::stop_token& /*stop*/) override {
     const std::shared_ptr<const View> before = view();
     std::unique_lock lock{mutex_};
@@ -109,9 +111,12 @@ class SliceCutter final : public ArchiveSource {
         ended ? map.keyframes().size() : map.keyframe_from(published.born - kRepublished);
     if (offered == 0) return {.to = opened_};
     const EventTime newest = map.keyframes()[offered - 1].born;
+    EventTime from = newest - options_.window;
+    if (is_open_ && map.paid_until()) from = std::max(from, start_of(slot_at(*map.paid_until()) + 1));
+    if (from > newest) return {.to = opened_};
     Head head{.event = fmt::format("{}-{:016x}", event.id.ordinal, event.id.random),
               .began = event.began,
-              .from = map.keyframes()[map.keyframe_from(newest - options_.window)].born,
+              .from = map.keyframes()[map.keyframe_from(from)].born,
               .to = ended ? std::max(newest, last_born) : newest,
               .first = map.lowest(),
               .last = std::min(event.highest, published.number),
@@ -141,6 +146,7 @@ class SliceCutter final : public ArchiveSource {
 
   const ArchiveOptions options_;
   EventTime opened_;
+  std::atomic<bool> is_open_ = true;
   std::mutex mutex_;
   Horizon horizon_;
   std::shared_ptr<const View> view_ = std::make_shared<View>();

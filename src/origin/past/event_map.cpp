@@ -20,6 +20,11 @@ Result<EventMap> EventMap::read(const Path& folder, const EventMap& before) {
   map.is_closed_ = catalog.holds_all_of(catalog.events().back());
   const auto lowest = std::ranges::find(catalog.runs(), catalog.events().size() - 1, &StoredRun::event);
   map.lowest_ = lowest != catalog.runs().end() ? lowest->first : 0;
+  for (const StoredRun& run : catalog.runs()) {
+    if (run.event + 1 == catalog.events().size() &&
+        catalog.notes().of_terms.contains({NoteKind::kPaid, run.id.first}))
+      map.paid_until_ = std::max(map.paid_until_.value_or(run.last_born), run.last_born);
+  }
   Stretches stretches = find_stretches(catalog);
   map.stretches_ = std::move(stretches.all);
   map.has_beginning_ = stretches.has_beginning;

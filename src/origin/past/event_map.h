@@ -27,6 +27,8 @@ class EventMap {
   [[nodiscard]] bool has_beginning() const { return has_beginning_; }
   // Whether it has ended, and all of it is here.
   [[nodiscard]] bool is_closed() const { return is_closed_; }
+  // The last birth in a run for ticket holders, if the event has had one.
+  [[nodiscard]] std::optional<EventTime> paid_until() const { return paid_until_; }
   // In the order of play, which is that of their births.
   [[nodiscard]] const std::vector<Keyframe>& keyframes() const { return keyframes_; }
   // The place of the first that is born then or later.
@@ -43,6 +45,7 @@ class EventMap {
   SegmentId lowest_ = 0;
   bool has_beginning_ = false;
   bool is_closed_ = false;
+  std::optional<EventTime> paid_until_;
   std::vector<Stretch> stretches_;
   std::map<std::string, ChunkSummary> chunks_;  // By path. Each has all its keyframes.
   std::vector<Keyframe> keyframes_;
