@@ -26,7 +26,9 @@ class HlsChanges : public ::testing::Test {
       mark.sequence += id % 10 == 0 ? 1 : 0;
       for (std::size_t place = 0; place < packets.size(); ++place) {
         Segment segment{id, EventTime{time}, id % 10 == 0};
-        segment.media = packets[place] > 0 ? frame(packets[place], segment.keyframe, time) : sound();
+        segment.media = packets[place] > 0 ? frame(1, segment.keyframe, time) : sound();
+        for (int more = 1; more < packets[place]; ++more)
+          segment.media = join({segment.media, packet(kVideoPid, Bytes(more, 1))});
         packets.size() == 1 ? play_whole(segment) : play_piece(kTopRung + place, segment);
       }
     }

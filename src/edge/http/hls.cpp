@@ -53,10 +53,11 @@ void Hls::end_before(std::optional<SegmentId> end) {
 void Hls::choose(std::span<const Hls* const> others, bool is_over) {
   for (; !unlisted_.empty(); unlisted_.pop_front()) {
     HlsChunk best = unlisted_.front();
+    const bool may_wait = !is_over && unlisted_.size() == 1 && (!has_ended_ || best.pictures == 0s);
     for (const Hls* other : others) {
       if (best.pictures + kPicturesLeeway >= best.length) break;
       const bool is_behind = other->open_ && other->open_->first <= best.first;
-      if (is_behind && unlisted_.size() == 1 && !is_over) return;
+      if (is_behind && may_wait) return;
       const auto lent = other->lend(best.first);
       if (lent && lent->length >= best.length && lent->pictures > best.pictures + kPicturesLeeway)
         best = *lent;

@@ -1,0 +1,14 @@
+# An edge that had lost the origin answered with 200
+
+**Found by:** the check of the audience's servers.
+
+**How it showed:** Its HTTP streams got only clocks, and its playlist stood still, beside a healthy edge.
+
+**Cause:** The web server could not tell its own outage from a pause of the event.
+
+**Fix:** `FeedWatch` asks the trackers and other edges for the newest segment while no video comes. A server is cut off if that number keeps rising, or if several hosts are all silent.
+
+Two simpler rules were rejected by reading. "No video for 3 s" would end every HLS player at an encoder's reconnect. "No tracker answers" would empty all edges at once when a lone origin restarts.
+With one edge and one origin, a restart and a cut leave the same evidence. There only new streams are refused, until 30 s have passed. The cost is that HLS players of such an event get 503 in a longer outage. The simulator's edges do not ask.
+
+**Test:** `product.edge_cut_off`, `relay.ServerWithoutVideo.*`.
