@@ -50,7 +50,7 @@ void PageSite::set_event(const std::optional<EventState>& event) {
   event_ = event;
   tell_hls(*event);
   if (event->secrets) hls_door_.set_secrets(*event->secrets);
-  if (past_) past_->set_event(*event);
+  if (past_) past_->set_event(*event, newest_ >= event->beacon.beacon.first_segment);
   if (event->secrets) doors_.exchange(host_now());
 }
 
@@ -71,6 +71,7 @@ void PageSite::forget_event() {
 void PageSite::add(Instant now, const Body& body) {
   if (body.header().id < first_) return;
   hls_is_stale_ = hls_is_stale_ && body.header().size == 0;
+  if (body.header().size != 0) newest_ = std::max(newest_, body.index().first);
   stream_.add(now, body);
   hls_.add(now, body);
 }

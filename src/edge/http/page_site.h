@@ -70,6 +70,7 @@ class PageSite {
   std::uint32_t event_id_ = 0;              // As in PageDetails.
   SegmentId first_ = 0;                     // Lower numbers are an earlier event's.
   bool hls_is_stale_ = false;               // A partner has published since its last segment.
+  SegmentId newest_ = 0;
   Outage outage_ = Outage::kNone;
   DoorSocket doors_;
   std::unique_ptr<past::Site> past_;

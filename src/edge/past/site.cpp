@@ -30,10 +30,10 @@ http::Response found(const Store::File& file, std::string cache) {
 Site::Site(const ChannelId& channel, std::shared_ptr<Source> source)
     : root_(fmt::format("/{}/past/", to_hex(channel))), access_(channel), store_(std::move(source)) {}
 
-void Site::set_event(const EventState& event) {
+void Site::set_event(const EventState& event, bool has_video) {
   access_.set_event(event);
   store_.set_key(access_.server_key());
-  store_.note_run(event.beacon.beacon.end ? 0 : event.beacon.beacon.first_segment);
+  store_.note_run(event.beacon.beacon.end || !has_video ? 0 : event.beacon.beacon.first_segment);
 }
 
 void Site::set_bandwidth(Rate bandwidth) {

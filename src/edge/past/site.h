@@ -16,7 +16,8 @@ class Site {
   Site(const ChannelId& channel, std::shared_ptr<Source> source);
 
   // Nothing is served before the first call. The last one holds after the event's end.
-  void set_event(const EventState& event);
+  // A replay that an origin still offers lasts until the next run has video.
+  void set_event(const EventState& event, bool has_video = true);
   // What live viewers leave. Requests beyond it wait, and are then refused.
   void set_bandwidth(Rate bandwidth);
   // These are served first, since each passes a slice on to many.
