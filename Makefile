@@ -9,7 +9,7 @@ FUZZ_SECONDS ?= 60
 CTEST = ctest -j $(JOBS) --output-on-failure --no-tests=error --test-dir
 SOURCES = $(shell find $(wildcard src lab tests bench fuzz) -name '*.cpp' -o -name '*.h')
 
-.PHONY: check virtual-tests sanitized-tests sanitized-virtual-tests simulate-large simulate-saved simulate-known
+.PHONY: check virtual-tests sanitized-tests sanitized-virtual-tests simulate-large simulate-arena simulate-saved simulate-known
 .PHONY: all wasm packages tests test simulate sanitize audit siege fuzzers fuzz bench compare demo package test-package format format-check lint tidy clean
 
 all: $(BUILD)/build.ninja wasm
@@ -64,18 +64,23 @@ sanitize: sanitized-tests
 # (journal/last-five.md, journal/unseen-seeds.md), and those in scenarios/hard/open still may. Those in
 # scenarios/own-delays show a bug of journal/bugs, unless it stays mended.
 SAVED = $(wildcard scenarios/sweep/*.toml scenarios/hard/*.toml)
-OPEN = seed-2618 seed-4324
+OPEN = $(wildcard scenarios/hard/open/*.toml)
+STILL_BROKEN = $(patsubst %,scenarios/hard/open/%.toml,seed-2618 seed-4324)
 SIMULATE = tools/simulate-all $(BUILD)/bin/mixcast-lab $(JOBS)
-simulate: simulate-large simulate-saved simulate-known
+simulate: simulate-large simulate-arena simulate-saved simulate-known
 
 simulate-saved: all
 	$(SIMULATE) "--delay-ms 1800" $(SAVED)
-	$(SIMULATE) "" scenarios/browser-crowd.toml $(SAVED) $(wildcard scenarios/own-delays/*.toml)
-	$(SIMULATE) "--viewers 200" $(patsubst %,scenarios/%.toml,homes jitter corners scarce)
+	$(SIMULATE) "" scenarios/browser-crowd.toml $(SAVED) $(OPEN) $(wildcard scenarios/own-delays/*.toml)
+	$(SIMULATE) "--viewers 200" $(patsubst %,scenarios/%.toml,homes jitter corners scarce hd)
 
 simulate-known: all
-	KNOWN_ISSUE=1 $(SIMULATE) "--delay-ms 1800" $(patsubst %,scenarios/hard/open/%.toml,$(OPEN))
+	KNOWN_ISSUE=1 $(SIMULATE) "--delay-ms 1800" $(STILL_BROKEN)
+	KNOWN_ISSUE=sometimes $(SIMULATE) "--delay-ms 1800" $(filter-out $(STILL_BROKEN),$(OPEN))
 	KNOWN_ISSUE=1 $(SIMULATE) "" $(wildcard scenarios/known/*.toml)
+
+simulate-arena: all
+	KNOWN_ISSUE=sometimes MOST_PERCENT=3 $(SIMULATE) "--viewers 200" scenarios/arena.toml
 
 simulate-large: all
 	@if [ "$$(nproc)" -ge 16 ]; then \

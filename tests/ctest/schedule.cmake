@@ -37,10 +37,10 @@ list(JOIN longest_stories | longest_stories)
 
 # These scripts take real clients and bad input to the sanitized servers. `make sanitize` runs the others too.
 set(sanitized_scripts
-  bad_input odd_input senders files ways_in whip ladder mishaps  # Input.
-  api api_standby api_edge next_event export two_server_encoder  # The API, failover and the archive.
+  bad_input odd_input senders files ways_in whip ladder mishaps srt ingest  # Input.
+  api api_standby api_edge next_event export two_server_encoder standby  # The API, failover and the archive.
   edge edge_ladder edge_stages edge_trust relay tickets strangers  # Edges and trackers.
-  edge_browser page_stream hls_relays rewind_trust)  # WebRTC, the HTTP stream, HLS and rewind.
+  edge_browser page_stream hls_relays rewind rewind_trust)  # WebRTC, the HTTP stream, HLS and rewind.
 list(JOIN sanitized_scripts | sanitized_scripts)
 
 foreach(test IN LISTS tests)

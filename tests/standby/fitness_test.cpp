@@ -213,6 +213,7 @@ TEST(KnownIssue, ATakeoverWaitsForEtcdToElectItsOwnLeader) {
   show.agenda.after(2500ms, [&] { show.etcd.down = 0; });
   const Duration pause = show.pause_in(8s);
   ASSERT_TRUE(show.acts(kB));
+  EXPECT_LE(pause, 2500ms + 1500ms) << "the takeover follows the election";
   known_issue([&] { EXPECT_LE(pause, 3s); });
 }
 

@@ -277,6 +277,7 @@ TEST(KnownIssue, AHandoverThatWaitsForASlowDiskCostsViewersFrames) {
   show.run_for(3s);
   ASSERT_TRUE(show.acts(kB) && show.holds_every_frame(kB));
   const std::vector<int>& played = show.checkers.played();
+  EXPECT_LE(played.back() - played.front() + 1 - std::ssize(played), 30) << "a second of frames at most";
   known_issue([&] { EXPECT_EQ(played.back() - played.front() + 1, std::ssize(played)); });
 }
 
@@ -295,6 +296,7 @@ TEST(KnownIssue, WithoutAnExactSpliceViewersWaitForAKeyframeHoweverFar) {
   show.kill(kA);
   const Duration pause = show.pause_in(10s);
   ASSERT_TRUE(show.acts(kB));
+  EXPECT_LE(show.pause_in(5s), 1s) << "the next keyframe ends the wait";
   known_issue([&] { EXPECT_LE(pause, 3s); });
 }
 

@@ -164,6 +164,10 @@ TEST(Failover, ATermThatADiskNotesAsReplacedIsNotWonAgain) {
 
 // No tracker or viewer has ever heard of that segment.
 TEST(KnownIssue, SchedulesThatLoseEveryDiskOfASegmentAndEtcdCanExportWithoutIt) {
+  for (const std::uint64_t seed : {35001264, 35001711}) {
+    const auto stage = run_schedule(seed, Sabotage::kNone, true);
+    EXPECT_THAT(stage->checkers.violations(), ::testing::Each(Key(Promise::kExportProved))) << seed;
+  }
   known_issue([] { EXPECT_FALSE(any_breaks({35001264, 35001711}, Promise::kExportProved)); });
 }
 

@@ -77,7 +77,7 @@ inline bool doubts_after_end(Show& show, Host host) {
   show.end_event(host);
   server.member().copier().note_end(server.member().state().stored.number);
   show.run_for(1s);
-  return has_holes(show.machine(host).disk) || has_holes(show.machine(host).disk);
+  return has_holes(show.machine(host).disk);
 }
 
 }  // namespace mixcast::lab::failover
