@@ -9,8 +9,11 @@
 #include "cli/rung_flags.h"
 #include "cli/web.h"
 #include "origin/api/requests.h"
+#include "origin/api/revocation_file.h"
+#include "origin/api/settings_file.h"
 #include "origin/archive/key_file.h"
 #include "origin/control/identity.h"
+#include "origin/failover/host/links.h"
 
 namespace mixcast {
 namespace {
@@ -131,7 +134,23 @@ Result<> check(BroadcastFlags& flags) {
       .and_then([&] { return look_up_names(options); })
       .and_then([&] { return check_standby(options.origin.standby); })
       .and_then([&] { return check_key(options.origin); })
+      .and_then([&] {
+        return api::SettingsFile::open(options.origin.data / api::kSettingsFolder, {})
+            .map([](const api::SettingsFile&) {});
+      })
       .and_then([&] { return check_reachable(options.origin.listen, options.config.event.trackers); });
+}
+
+TcpPorts tcp_ports(const BroadcastOptions& options) {
+  TcpPorts ports{{"--control", options.control}};
+  if (!options.page.web.listen) ports.emplace_back("--listen", options.origin.listen);
+  if (!options.origin.standby.partners.empty())
+    ports.emplace_back("--partner", standby::link_address(options.origin.listen));
+  for (const Source& source : options.sources) {
+    if (source.kind.starts_with("rtmp") || source.kind.starts_with("whip"))
+      ports.emplace_back("--input", source.address);
+  }
+  return ports;
 }
 
 void add_plan_flags(CLI::App& command, BroadcastFlags& flags) {
@@ -250,7 +269,9 @@ void add_broadcast_command(CLI::App& app) {
       "End the event in the control room. The end of a file or of stdin ends it too, and the command.");
   make_role(command, {.check = [flags] { return check(*flags); },
                       .run = [flags](const Report& report) { return run_broadcast(flags->options, report); },
-                      .web = &flags->options.page.web});
+                      .web = &flags->options.page.web,
+                      .tcp_ports = [flags] { return tcp_ports(flags->options); },
+                      .outputs = {{"--events", &options.origin.events}}});
 }
 
 }  // namespace mixcast

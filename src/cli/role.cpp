@@ -45,6 +45,36 @@ Result<> check_expiry(const Role& role) {
   return fail("--web-cert: the certificate has expired");
 }
 
+// Without creating it.
+Result<> check_output(const std::string& flag, const Path& file) {
+  if (file.empty() || file == "-") return {};
+  std::error_code ignored;
+  if (std::filesystem::is_directory(file, ignored)) return fail("{}: {} is a folder", flag, file.string());
+  const Path judged = std::filesystem::exists(file, ignored) ? file : file.parent_path() / ".";
+  if (::access(judged.c_str(), W_OK) != 0) return fail_errno("{}: cannot open {}", flag, file.string());
+  return {};
+}
+
+bool covers(const Address& wide, const Address& other) {
+  return wide.ip == other.ip || (wide.is_wildcard() && (!wide.is_v4() || other.is_v4()));
+}
+
+// Nothing is bound, since the role may be running.
+Result<> check_ports(const Role& role, const RoleFlags& flags) {
+  TcpPorts ports = role.tcp_ports ? role.tcp_ports() : TcpPorts{};
+  ports.emplace_back("--metrics", flags.metrics);
+  if (role.web != nullptr && role.web->listen) ports.emplace_back("--web", *role.web->listen);
+  for (auto one = ports.begin(); one != ports.end(); ++one) {
+    for (auto other = ports.begin(); other != one; ++other) {
+      const Address& a = one->second;
+      const Address& b = other->second;
+      if (a.port != 0 && a.port == b.port && (covers(a, b) || covers(b, a)))
+        return fail("{} and {} both use TCP port {}", other->first, one->first, a.port);
+    }
+  }
+  return {};
+}
+
 Result<> run(const Role& role, std::optional<Monitor> monitor) {
   const bool talks = logging_json() || !role.when_well.empty();
   if (logging_json()) inform("starting");
@@ -73,9 +103,12 @@ Result<> start(const std::string& name, const Role& role, const RoleFlags& flags
       check_expiry(role).and_then([&] { return role.check_parts ? role.check_parts() : Result<>{}; });
   if (!whole && !flags.check_only) warn(whole.error());
   if (flags.check_only) {
-    if (!whole) return whole;
-    inform(fmt::format("the settings for {} are good", name));
-    return {};
+    for (const auto& [flag, file] : role.outputs) {
+      if (auto checked = check_output(flag, *file); !checked) return checked;
+    }
+    return whole.and_then([&] { return check_output("--trace", flags.trace); })
+        .and_then([&] { return check_ports(role, flags); })
+        .map([&] { inform(fmt::format("the settings for {} are good", name)); });
   }
   const auto trace = flags.trace.empty() ? nullptr : TraceFile::open(flags.trace);
   if (!trace) return fail("{}", trace.error());

@@ -1,10 +1,15 @@
 #pragma once
 
+#include <map>
+
 #include "cli/command.h"
 #include "origin/status/gauges.h"
 #include "platform/http/server.h"
 
 namespace mixcast {
+
+// The TCP addresses that a role listens on, each with its flag.
+using TcpPorts = std::vector<std::pair<std::string, Address>>;
 
 // A command that keeps running.
 struct Role {
@@ -17,7 +22,9 @@ struct Role {
   // none.
   const http::PublicPort* web = nullptr;
   std::function<Result<>()>
-      check_parts;  // Optional: it fails `mixcast check`. The rest of the role can start.
+      check_parts;                      // Optional: it fails `mixcast check`. The rest of the role can start.
+  std::function<TcpPorts()> tcp_ports;  // Optional: all but those of --metrics and --web.
+  std::map<std::string, const Path*> outputs;  // The files that it writes, by flag, besides --trace.
 };
 
 // Gives the command what every role has: --config, --metrics, --log-json, --trace, a check, and a clean stop.

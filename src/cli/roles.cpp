@@ -107,7 +107,8 @@ void add_origin_command(CLI::App& app) {
   add_standby_flags(command, flags->options.standby);
   add_events(command, flags->options.events);
   make_role(command, {.check = [flags] { return check_origin(*flags); },
-                      .run = [flags](const Report& report) { return start_origin(*flags, report); }});
+                      .run = [flags](const Report& report) { return start_origin(*flags, report); },
+                      .outputs = {{"--events", &flags->options.events}}});
 }
 
 void add_view_command(CLI::App& app) {
@@ -136,7 +137,8 @@ void add_view_command(CLI::App& app) {
   make_role(command,
             {.check = [flags] { return check_reachable(flags->options.listen, flags->config.trackers); },
              .run = [flags](const Report& report) { return start_viewer(*flags, report); },
-             .needs_terminal = true});
+             .needs_terminal = true,
+             .outputs = {{"--events", &flags->options.events}, {"--output", &flags->options.output}}});
 }
 
 }  // namespace mixcast

@@ -1,0 +1,39 @@
+// `mixcast check` refuses the settings with which a role would not start, and changes nothing.
+import assert from "node:assert/strict";
+import { existsSync, mkdirSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+
+import { Show } from "./harness.mjs";
+
+async function check(show, line, ...flags) {
+  writeFileSync(join(show.folder, "my.toml"), `[broadcast]\ndata = "${show.data}"\npublic = "${show.origin}"\nno_port_mapping = true\n${line}\n`);
+  const program = show.mixcast("check", "broadcast", "--config", "my.toml", ...flags);
+  return (await program.exited) === 0 ? "good" : program.err;
+}
+
+test("files that cannot be written are named, and others are not created", () =>
+  Show.of(async (show) => {
+    for (const key of ["events", "trace"]) {
+      assert.match(await check(show, `${key} = "no/folder/log"`), new RegExp(`--${key}: cannot open`));
+      assert.match(await check(show, "", `--${key}`, "."), /is a folder/);
+      assert.equal(await check(show, `${key} = "no/folder/log"`, `--${key}`, "log"), "good");
+      assert.ok(!existsSync(join(show.folder, "log")));
+    }
+  }));
+
+test("a port that is used twice is named", () =>
+  Show.of(async (show) => {
+    assert.match(await check(show, 'metrics = "127.0.0.1:8701"'), /--control and --metrics both use TCP port 8701/);
+    assert.match(await check(show, 'metrics = "127.0.0.1:7700"'), /--listen and --metrics/);
+    assert.match(await check(show, 'control = "127.0.0.1:1935"'), /--control and --input/);
+    assert.equal(await check(show, 'metrics = "127.0.0.2:8701"'), "good");
+    assert.equal(await check(show, 'metrics = "127.0.0.1:8890"'), "good", "SRT has that port for UDP");
+  }));
+
+test("stored settings that cannot be read are named", () =>
+  Show.of(async (show) => {
+    mkdirSync(join(show.data, "api"), { recursive: true });
+    writeFileSync(join(show.data, "api/settings.json"), "");
+    assert.match(await check(show, ""), /settings\.json/);
+  }));
