@@ -18,7 +18,8 @@ groups:
           summary: "{{ $labels.instance }} is not healthy. Its /healthz says why."
 
       - alert: MixcastNoInput
-        expr: rate(mixcast_origin_published_segments_total[30s]) == 0 and mixcast_audience_viewers > 0 and mixcast_origin_acting == 1
+        expr: irate(mixcast_origin_published_segments_total[5m]) == 0 and mixcast_audience_viewers + mixcast_audience_http_viewers > 0 and mixcast_origin_acting == 1
+        for: 15s
         labels: { severity: critical }
         annotations:
           summary: Viewers are waiting, and the encoder sends nothing.
@@ -31,14 +32,14 @@ groups:
           summary: Viewers play less than 99% of the video on time.
 
       - alert: MixcastViewersWaiting
-        expr: mixcast_audience_playing_ratio < 0.9 and rate(mixcast_origin_published_segments_total[30s]) > 0
+        expr: mixcast_audience_playing_ratio < 0.9 and irate(mixcast_origin_published_segments_total[5m]) > 0
         for: 30s
         labels: { severity: critical }
         annotations:
           summary: Over a tenth of the viewers have no picture. The control room says why.
 
       - alert: MixcastNotReached
-        expr: mixcast_reached_from_outside == 0 and rate(mixcast_origin_published_segments_total[30s]) > 0
+        expr: mixcast_reached_from_outside == 0 and irate(mixcast_origin_published_segments_total[5m]) > 0
         for: 1m
         labels: { severity: critical }
         annotations:

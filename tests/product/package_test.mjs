@@ -1,6 +1,7 @@
 // The Debian package, unpacked outside the checkout. `make test-package` also installs it in a new system.
 import assert from "node:assert/strict";
 import { execFileSync, execSync } from "node:child_process";
+import { existsSync, readdirSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
@@ -18,6 +19,10 @@ test("the package's programs run an event without the checkout", () =>
   Show.of(async (show) => {
     const deb = execFileSync(join(CHECKOUT, "packaging/build-deb"), [BUILD]).toString().match(/mixcast_\S+\.deb/)[0];
     execFileSync("dpkg-deb", ["--extract", join(BUILD, deb), join(show.folder, "root")]);
+    const manual = join(show.folder, "root/usr/share/doc/mixcast");
+    const links = readdirSync(manual).filter((name) => /^[a-z].*\.md$/.test(name))
+      .flatMap((name) => Array.from(readFileSync(join(manual, name), "utf8").matchAll(/\]\((?!http|#|\.\.\/journal)([^)#]+)/g), (link) => link[1]));
+    assert.deepEqual([...links, "CHANGELOG.md"].filter((link) => !existsSync(join(manual, link))), []);
     const hide = ["--mount", "sh", "-ec", 'mount -t tmpfs none "$0"; exec "$@"', CHECKOUT];
     show.mixcast = (...args) => show.run("unshare", [...hide, join(show.folder, "root/usr/bin/mixcast"), ...args]);
 
