@@ -84,7 +84,8 @@ function drainButton({ name, drained }) {
 function showDistribution({ rungs = [], edges = [], servers_kbps = 0, watched_kbps = 0 } = {}) {
   const percent = (share) => `${Math.round(100 * share)}%`;
   showTable("rungs", rungs.map((rung) => [rung.name, rate(rung.kbps), rung.viewers, rung.climbing, rung.lacking, rung.carriers, rung.open_to]));
-  showTable("edges", edges.map((edge) => [edge.name, edge.viewers, edge.http_viewers, edge.room, percent(edge.busy), rate(edge.sending_kbps), drainButton(edge)]));
+  const figures = (edge) => (edge.connected ? [edge.viewers, edge.http_viewers, edge.room, percent(edge.busy), rate(edge.sending_kbps)] : ["gone", "–", "–", "–", "–"]);
+  showTable("edges", edges.map((edge) => [edge.name, ...figures(edge), drainButton(edge)]));
   show({
     share: watched_kbps ? percent(servers_kbps / watched_kbps) : "–",
     "share-note": watched_kbps ? `origin and edges send ${rate(servers_kbps)}, a CDN would ${rate(watched_kbps)}` : "",

@@ -2,6 +2,8 @@
 
 import { follow, order } from "./control_api.js";
 
+const MAX_POSTER_BYTES = 300_000;
+
 const field = (/** @type {string} */ id) => /** @type {HTMLInputElement} */ (document.getElementById(id));
 
 /**
@@ -33,7 +35,7 @@ field("page").addEventListener("submit", async (event) => {
   event.preventDefault();
   const sent = new Map(Array.from(unsaved, (id) => [id, field(id).value]));
   const start = sent.get("starts-at");
-  const outcome = await order("PATCH", "page", { title: sent.get("title"), starts_at: start === "" ? null : start && new Date(start).toISOString() });
+  const outcome = await order("PATCH", "page", { title: sent.get("title")?.trim(), starts_at: start === "" ? null : start && new Date(start).toISOString() });
   if (outcome === null) return;
   // Whether it was taken or refused, the field shows what is stored, unless the organizer has typed on.
   for (const [id, value] of sent) {
@@ -44,7 +46,8 @@ field("page").addEventListener("submit", async (event) => {
 });
 field("poster").addEventListener("change", async () => {
   const picture = field("poster").files?.[0];
-  if (picture) await order("PUT", "poster", picture);
+  if (picture && picture.size > MAX_POSTER_BYTES) alert(`That picture has ${Math.ceil(picture.size / 1000)} kB. Choose one of at most ${MAX_POSTER_BYTES / 1000} kB.`);
+  else if (picture) await order("PUT", "poster", picture);
   field("poster").value = "";
 });
 field("remove-poster").addEventListener("click", () => order("DELETE", "poster"));

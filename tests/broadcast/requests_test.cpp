@@ -34,5 +34,22 @@ TEST(ApiRequests, APosterThatIsCutShortIsRefused) {
   }
 }
 
+TEST(ApiRequests, AThumbnailsEndDoesNotPassForThePostersEnd) {
+  const testing::Scratch folder;
+  testing::run_ffmpeg(folder, "-f lavfi -i testsrc2 -frames:v 1 large.jpg -frames:v 1 -s 32x18 small.jpg");
+  const Bytes large = testing::contents(folder / "large.jpg");
+  const Bytes small = testing::contents(folder / "small.jpg");
+  const std::size_t length = small.size() + 2;
+  std::string whole{large.begin(), large.end()};
+  whole.insert(
+      2, std::string{'\xff', '\xff', '\xe1', static_cast<char>(length >> 8), static_cast<char>(length)} +
+             std::string{small.begin(), small.end()});
+
+  EXPECT_TRUE(parse_poster(whole));
+  EXPECT_TRUE(parse_poster(whole + "what a phone appends"));
+  for (std::size_t size = 0; size < whole.size(); size += 7)
+    ASSERT_FALSE(parse_poster(whole.substr(0, size))) << size;
+}
+
 }  // namespace
 }  // namespace mixcast::api

@@ -87,3 +87,26 @@ test("the space bar does not turn sharing back on after a click, but does for th
     assert.equal(await page.isChecked("#sharing"), true);
     assert.equal(await page.evaluate(() => document.activeElement.id), "sharing");
   }));
+
+test("a poster that is too large or of another kind is refused in an organizer's words, and spaces are no title", () =>
+  inRoom(async (room, api, dialogs) => {
+    await room.setInputFiles("#poster", { name: "photo.jpg", mimeType: "image/jpeg", buffer: Buffer.alloc(900_000) });
+    await until("the size is refused", () => dialogs.length === 1);
+    await room.setInputFiles("#poster", { name: "logo.gif", mimeType: "image/gif", buffer: Buffer.from("GIF89a") });
+    await until("the kind is refused", () => dialogs.length === 2);
+    assert.deepEqual(dialogs, ["That picture has 900 kB. Choose one of at most 300 kB.", "That was not done: give a JPEG, PNG or WebP"]);
+
+    await room.fill("#title", "   ");
+    const [request] = await Promise.all([room.waitForRequest("**/api/v1/page"), room.click("#save-page")]);
+    assert.deepEqual(request.postDataJSON(), { title: "" });
+  }));
+
+test("a drained edge that has stopped is shown as gone", () =>
+  inRoom(async (room, api) => {
+    const status = await api.get("status?samples=1");
+    const idle = { drained: true, viewers: 0, http_viewers: 0, room: 0, busy: 0, sending_kbps: 0 };
+    status.distribution.edges = [{ ...idle, name: "east", connected: true }, { ...idle, name: "west", connected: false }];
+    await room.route("**/api/v1/status*", (route) => route.fulfill({ json: status }));
+    await room.waitForSelector("#edges tr");
+    assert.deepEqual(await room.locator("#edges td:nth-child(2)").allTextContents(), ["0", "gone"]);
+  }));

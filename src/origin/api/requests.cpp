@@ -59,6 +59,16 @@ bool is_title(const std::string& text) {
          std::ranges::none_of(text, is_control) && !std::regex_search(text, wide_control);
 }
 
+// Its segments before that are skipped by their lengths, since one may hold a whole thumbnail.
+std::size_t first_scan(std::string_view jpeg) {
+  const auto byte = [&](std::size_t at) -> std::size_t { return static_cast<unsigned char>(jpeg[at]); };
+  for (std::size_t at = 2; (at = jpeg.find('\xff', at)) != std::string::npos && at + 4 <= jpeg.size();) {
+    if (byte(at + 1) == 0xda) return at;
+    at += byte(at + 1) == 0xff ? 1 : 2 + 256 * byte(at + 2) + byte(at + 3);
+  }
+  return std::string::npos;
+}
+
 // By the parts that its format begins and ends with. Nothing is decoded.
 bool is_whole(const Poster& poster) {
   const auto has_in_order = [&](std::initializer_list<std::string_view> parts) {
@@ -66,7 +76,8 @@ bool is_whole(const Poster& poster) {
     for (const std::string_view part : parts) at = poster.bytes.find(part, at);
     return at != std::string::npos;
   };
-  if (poster.type == "image/jpeg") return has_in_order({"\xff\xdb", "\xff\xda", "\xff\xd9"});
+  if (poster.type == "image/jpeg")
+    return poster.bytes.find("\xff\xd9", first_scan(poster.bytes)) != std::string::npos;
   if (poster.type == "image/png") return has_in_order({"\r\n\x1a\n", "IHDR", "IDAT", "IEND"});
   return has_in_order({"RIFF", "VP8"}) &&
          Reader{bytes_of(poster.bytes).subspan(4)}.u32() <= poster.bytes.size() - 8;
@@ -125,7 +136,9 @@ Outcome<Values> parse_page(std::string_view body) {
 
 Outcome<SharedPoster> parse_poster(std::string_view body) {
   const auto poster = make_poster(std::string{body});
-  if (!poster) return refuse(415, "not_a_picture", "{}, as the body itself", poster.error());
+  const bool is_wrapped = body.starts_with("--") || body.starts_with('{');  // In a form, or in JSON.
+  if (!poster)
+    return refuse(415, "not_a_picture", "{}{}", poster.error(), is_wrapped ? ", as the body itself" : "");
   if (!is_whole(**poster))
     return refuse(415, "not_a_picture", "this {} is cut short or damaged", (*poster)->type);
   return *poster;

@@ -50,6 +50,8 @@ Stocktaker::Stock Stocktaker::take(Instant now, const OriginStats& stats, const 
   if (const auto event = own.event_state(now); event && stock.has_input)
     add_rungs(event->level, stock.conditions);
   stock.sample = sample(audience, stock.conditions);
+  // Nobody reports for viewers by HTTP, who play whatever there is.
+  if (stock.has_input) stock.sample.playing += audience.http_viewers;
   stock.sample.browsers = own.audience().browsers;
   stock.vitals.add(tracker_vitals(own, audience));
   stock.vitals.add({metrics_of(stock.conditions)});
@@ -105,7 +107,7 @@ Conditions::Door Stocktaker::door(Instant now, const Tracker& own) const {
 
 Sample Stocktaker::sample(const AudienceSummary& audience, const Conditions& conditions) const {
   return {.viewers = audience.viewers + audience.http_viewers,
-          .playing = std::lround(audience.viewers * audience.playing_share) + audience.http_viewers,
+          .playing = std::lround(audience.viewers * audience.playing_share),
           .waiting = audience.shed,
           .relays = audience.relays,
           .decode_p50_ms = audience.decode_age_p50 / 1ms,
