@@ -11,7 +11,7 @@ groups:
           summary: "{{ $labels.instance }} does not answer."
 
       - alert: MixcastUnhealthy
-        expr: mixcast_healthy == 0
+        expr: mixcast_healthy == 0 unless mixcast_resting == 1
         for: 30s
         labels: { severity: warning }
         annotations:

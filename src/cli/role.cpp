@@ -4,6 +4,7 @@
 
 #include "cli/service.h"
 #include "cli/settings.h"
+#include "host/gist.h"
 #include "host/metrics/monitor.h"
 #include "platform/os/stop.h"
 #include "platform/os/trace_file.h"
@@ -25,9 +26,7 @@ class HealthLog {
 
   void note(const std::optional<std::string>& ailment) {
     const std::string line = !ailment ? when_well_ : logging_json() ? "not healthy: " + *ailment : *ailment;
-    // Figures in an ailment change without the ailment changing.
-    std::string gist = line;
-    std::erase_if(gist, [](unsigned char letter) { return std::isdigit(letter) != 0; });
+    const std::string gist = gist_of(line);
     if (std::exchange(latest_, gist) != gist || told_.contains(gist) || when_well_.empty()) return;
     if (!ailment || told_.contains(when_well_)) told_.clear();
     told_.insert(gist);

@@ -1,6 +1,7 @@
 #include "edge/revocations.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include <set>
 #include <sstream>
@@ -35,6 +36,8 @@ Result<> revoke_edge(const Path& data, const std::string& name) {
                 tracking::kMaxRevokedEdges, path.string());
   const Fd file{::open(path.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0644)};
   const Fd folder{::open(data.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
+  // The server may be another user, whom our umask would shut out. Only the file's owner can do this.
+  if (file) std::ignore = ::fchmod(file.get(), 0644);
   // A file that was edited by hand may not end its last line.
   const std::string line = "\n" + name + "\n";
   if (!file || ::write(file.get(), line.data(), line.size()) != std::ssize(line) ||

@@ -47,3 +47,9 @@ test("a missing input is told, also to an audience that is all on HTTP", async (
 
 test("viewers without a picture, and a closed port, are told", () =>
   assertFiring({ ...ON_AIR, audience_playing_ratio: "0+0", reached_from_outside: "0+0" }, ["MixcastNotReached", "MixcastViewersWaiting"]));
+
+test("a server that rests is not called unhealthy", async () => {
+  await assertFiring({ healthy: "0+0", resting: "1+0" }, []);
+  await assertFiring({ healthy: "0+0", resting: "0+0" }, ["MixcastUnhealthy"]);
+  await assertFiring({ healthy: "0+0" }, ["MixcastUnhealthy"]);
+});

@@ -1,6 +1,7 @@
 #include "origin/control/broadcast.h"
 
 #include "edge/page_documents.h"
+#include "host/metrics/resting.h"
 #include "origin/archive/high_water.h"
 #include "origin/archive/notes.h"
 #include "origin/control/intake.h"
@@ -143,7 +144,7 @@ class Director {
     room_.update(Distribution{.edges = tracker.edges().reports()});
     page_.set_edges(tracker.edges().reports());
     page_.share_uplink(options_.config.uplink, {}, options_.uplink_assumed);
-    report_({.ailment = kEnded.ailment});
+    report_({.metrics = {resting(true)}, .ailment = kEnded.ailment});
   }
 
   // Of two servers with the same settings, the one that acts knows better whether the event has begun.

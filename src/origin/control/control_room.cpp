@@ -4,7 +4,9 @@
 
 #include <ctime>
 #include <nlohmann/json.hpp>
+#include <set>
 
+#include "host/gist.h"
 #include "origin/api/routes.h"
 #include "origin/status/distribution.h"
 #include "platform/http/assets.h"
@@ -23,6 +25,16 @@ void append(json& list, json item, std::size_t limit) {
   item["time_s"] = std::time(nullptr);
   list.push_back(std::move(item));
   if (list.size() > limit) list.erase(0);
+}
+
+// The oldest of the commonest kind, so that a repeated complaint leaves room for other news.
+json::iterator most_repeated(json& notices) {
+  const auto gist = [](const json& notice) { return gist_of(notice.at("text")); };
+  std::multiset<std::string> gists;
+  for (const json& notice : notices) gists.insert(gist(notice));
+  return std::max_element(notices.begin(), notices.end(), [&](const json& a, const json& b) {
+    return gists.count(gist(a)) < gists.count(gist(b));
+  });
 }
 
 std::string who_may_have(const RungInfo& rung, const Level::Terms& terms) {
@@ -166,7 +178,9 @@ void ControlRoom::update(const Distribution& distribution) {
 
 void ControlRoom::notice(std::string text) {
   server_.post([site = site_, text = std::move(text)] {
-    append(site->status["notices"], {{"text", text}}, kMaxNotices);
+    json& notices = site->status["notices"];
+    if (notices.size() == kMaxNotices) notices.erase(most_repeated(notices));
+    append(notices, {{"text", text}}, kMaxNotices);
   });
 }
 
