@@ -31,7 +31,7 @@ Vitals edge_vitals(const EdgeStatus& status) {
     all.tracker.referrals += shard.stats.tracker.referrals;
   }
   return {{resting(status.is_drained || status.is_idle),
-{"edge_shards", "Shards, each with a thread and a UDP port.", status.shards.size()},
+           {"edge_shards", "Shards, each with a thread and a UDP port.", status.shards.size()},
            {"edge_viewers", "Viewers in the shards' meshes.", report.audience.viewers},
            {"edge_http_viewers", "Other viewers, by HTTP.", report.audience.http_viewers},
            {"edge_playing_ratio", "The share of the meshes' viewers that have a picture.",

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "host/metrics/resting.h"
 #include "platform/net/route.h"
 
 namespace mixcast {
@@ -16,6 +17,7 @@ std::int64_t kbps(Rate rate) { return rate.bits_per_second / 1000; }
 
 std::vector<Metric> metrics_of(const Conditions& now) {
   return {
+      resting(false),
       {"upload_supply_bytes_per_second",
        "What the origin, relays and viewers could send. At most 8 of one address count.", now.supply()},
       {"upload_need_bytes_per_second", "What the audience needs, with slack. At most 8 of one address count.",
