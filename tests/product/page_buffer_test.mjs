@@ -2,9 +2,10 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
+import { Peer } from "../../web/peer.js";
 import { Supply } from "../../web/stream/supply.js";
 import { LadderEdge, versionOf } from "./ladder_world.mjs";
-import { clock, FRAME_MS, World } from "./stream_world.mjs";
+import { clock, FRAME_MS, json, World } from "./stream_world.mjs";
 
 const story = (name, tell) => test(name, (context) => tell(new World(context)));
 const gapsIn = (played) => played.slice(1).map(({ atMs }, i) => atMs - played[i].atMs);
@@ -179,3 +180,27 @@ for (const cutMs of [22_000, 24_000, 26_000]) {
     await assertResumes(world);
   });
 }
+
+story("a page that has let its viewer go wants another before its buffer is empty, and not at the dead edge's shard", async (world) => {
+  const edge = (world.edges.a = new LadderEdge(world));
+  world.open("a", "edge=a");
+  await world.run(1000);
+  edge.send(json(3, { trackers: ["192.0.2.1:7800"] }));
+  edge.downlinkKbps = 45;
+  while (!world.supply.shunsMesh && world.now < world.openedAt + 8000) await world.run(100);
+  edge.downlinkKbps = 1000;
+  await world.run(20_000);
+  assert.deepEqual([world.supply.shunsMesh, world.supply.trackers], [true, ["192.0.2.1:7800"]]);
+  Object.assign(edge, { state: "silent", step() {} });
+  await world.run(1800);
+  assert.deepEqual([world.supply.needsDownlink, world.supply.trackers, world.status.state], [false, [], "live"]);
+});
+
+test("a viewer that leaves does not stop the download of its code, which the next one needs", async (context) => {
+  const fetch = context.mock.method(globalThis, "fetch", (_, { signal } = {}) => new Promise((_, reject) => signal?.addEventListener("abort", reject)));
+  const link = { trackers: ["192.0.2.1:7700"] };
+  new Peer(link, { linkSecret: [] }).leave();
+  await new Promise(setImmediate);
+  new Peer(link, { linkSecret: [] }).leave();
+  assert.equal(fetch.mock.callCount(), 2);
+});

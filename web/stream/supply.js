@@ -25,7 +25,7 @@ const HEAD_START = { bufferMs: 900, mostMs: 8000 };
 // A downlink that both sources have filled for so long, down to this buffer, keeps to the stream. Each rest from the mesh is twice the last.
 const OVERLOAD = { mostMs: 1000, bufferMs: 700, restMs: 60_000 };
 const HANDOVER_MS = 6000; // For which the stream keeps its rung, so that a viewer can take over.
-const NO_PICTURE_MS = 2000; // This ends a rest from the mesh.
+const NO_VIDEO_MS = 1500; // From any edge. This ends a rest from the mesh, while the buffer still plays.
 const LINE_DOWN_MS = 1000; // A longer silence of all hosts is the page's own outage.
 // Most pages that share nothing are on phones, whose radio stops for a second now and then. A viewer that joins plays soon, so that the stream can end.
 const DELAY_MS = { sharing: 1450, notSharing: 2000, most: 2700, joiningViewer: 700 };
@@ -61,7 +61,7 @@ export class Supply {
   #meshHeardAt = Infinity;
   #lineSufficedAt = uptime();
   #meshCarriedAt = -Infinity;
-  #pictureAt = -Infinity;
+  #streamedAt = -Infinity;
   #meshRest = { until: -Infinity, nextMs: OVERLOAD.restMs };
 
   /**
@@ -87,6 +87,7 @@ export class Supply {
         ...(this.#peer?.status.neighbors && !this.#isCutOff(this.#peer.status) && { tracked: "1" }),
       }),
       onSegment: (segment) => {
+        this.#streamedAt = uptime();
         this.#splicer.fixedDelayMs = this.#stream.delayMs;
         this.#splicer.fromEdge({ ...segment, audioOnly: this.#nameOf(segment.rung) === AUDIO_RUNG });
       },
@@ -133,8 +134,9 @@ export class Supply {
     return this.isServed && uptime() - this.#meshConnectedAt > NO_MESH_MS;
   }
 
+  /** The shards of an edge that is heard. A viewer would wait in vain at a dead one's. */
   get trackers() {
-    return this.#stream.trackers;
+    return uptime() - (this.#stream.connection?.heardAt ?? -Infinity) < LINE_DOWN_MS ? this.#stream.trackers : [];
   }
 
   /** Empty without a ladder. */
@@ -206,11 +208,10 @@ export class Supply {
     if (this.#meshCarries) this.#meshCarriedAt = now;
     const awaitsMesh = !this.#isCutOff(mesh) && now - Math.max(this.#sharesLineUntil, this.#meshCarriedAt) < HANDOVER_MS;
     if (!hasPlayed || now < this.#sharesLineUntil || awaitsMesh) this.#choice.hold(now);
-    if (this.#peer || this.#splicer.playing) this.#pictureAt = now;
-    if (now - this.#pictureAt > NO_PICTURE_MS) this.#meshRest.until = -Infinity;
+    if (now - this.#streamedAt > NO_VIDEO_MS) this.#meshRest.until = -Infinity;
     // After the handover, the viewer can tell its own full line from an edge's.
     const isShared = this.#peer && (!this.#hasHandedOver || mesh.lineIsFull);
-    if (!isShared || (this.#stream.connection?.downlink.kbps(now) ?? null) === null) this.#lineSufficedAt = now;
+    if (!isShared || now - this.#streamedAt > NO_VIDEO_MS || (this.#stream.connection?.downlink.kbps(now) ?? null) === null) this.#lineSufficedAt = now;
     if (now - this.#lineSufficedAt <= OVERLOAD.mostMs || !hasPlayed || this.#splicer.bufferMs >= OVERLOAD.bufferMs) return;
     this.#meshRest = { until: now + this.#meshRest.nextMs, nextMs: 2 * this.#meshRest.nextMs };
     [this.#peer, this.#hasHandedOver, this.#sharesLineUntil] = [null, false, now + OVERLOAD.mostMs];
@@ -234,7 +235,7 @@ export class Supply {
 
   /** @param {Status} mesh */
   #steerDelay(mesh) {
-    if (!(this.#eventHasEdges ||= this.trackers.length > 0)) return;
+    if (!(this.#eventHasEdges ||= this.#stream.trackers.length > 0)) return;
     const leastMs = (this.#splicer.leastDelayMs = mesh.max_upload_kbps === 0 ? DELAY_MS.notSharing : DELAY_MS.sharing);
     if (this.#hasHandedOver) this.#peer?.setDelay(leastMs, DELAY_MS.most);
     else this.#peer?.setDelay(0, DELAY_MS.joiningViewer);
