@@ -19,10 +19,10 @@ export async function followEvent(channel, onEvent) {
       news.poster &&= new URL(news.poster, url).href;
       // The query names the picture, which need not be fetched again from each edge.
       if (news.poster?.includes("?") && event.poster?.endsWith(new URL(news.poster).search)) news.poster = event.poster;
-      event = edge ? { ...event, ...news, edges: news.edges.length > 0 ? news.edges : event.edges } : news;
+      event = edge ? { ...event, on_air: false, ...news, edges: news.edges.length > 0 ? news.edges : event.edges } : news;
       asksEdge = event.viewers * PERIOD_A_VIEWER_MS > EDGES_PERIOD_MS;
     } catch {
-      event = { ...event, open: false, ended: false, interrupted: false };
+      event = { ...event, open: false, ended: false, interrupted: false, on_air: false };
       asksEdge = !edge;
     }
     edge = asksEdge ? event.edges?.[Math.floor(Math.random() * event.edges.length)] : undefined;

@@ -11,12 +11,14 @@ import { loadRewind } from "./rewind/on_demand.js";
 import { Screen } from "./screen.js";
 import { storage } from "./storage.js";
 import { Supply } from "./stream/supply.js";
+import { Watchdog } from "./watchdog.js";
 
 const FRESH_ANSWER_MS = 4000; // An answer of the site's that comes sooner after the end may be from before it.
 const LAST_VIDEO_MS = 6000; // A viewer that joins sooner after the end would play its last seconds again.
 const RETRY_MS = 1000; // After a viewer has broken, as when its files could not be fetched.
 const REST_AFTER_MS = 10_000; // Of showing the past.
 const HLS_AFTER_MS = 5000; // For the verified ways to be tried, and between two tries of HLS.
+const EXCUSED = ["paused", "listening", "refused", "busy", "blocked"]; // States in which no picture is due.
 
 const link = parseLink(location.hash);
 const relays = link?.options.getAll("relay") ?? [];
@@ -28,8 +30,10 @@ const ticket = link?.options.get("ticket");
 const sharing = byId("sharing");
 const ownSite = new URL(".", location).href;
 const shuffled = (list) => list.map((each) => [Math.random(), each]).sort(([a], [b]) => a - b).map(([, each]) => each);
-let supply = link && openSupply(); // Before all else, so that its request has the connection that the page came by.
+let knownSites = []; // Those that the last Supply had learned of.
+let supply = link && openSupply([]); // Before all else, so that its request has the connection that the page came by.
 const screen = new Screen(() => supply.openVideo());
+const watchdog = new Watchdog();
 let peer = null; // The viewer in the mesh. Its code is fetched behind the first picture.
 let brokeAt = -Infinity;
 let hasConnected = false; // By any verified way.
@@ -51,8 +55,10 @@ function linkedSites() {
   return [...first, byId("first-edge")?.href, ...edges, ownSite, ...partners];
 }
 
-function openSupply() {
-  return new Supply(link, linkedSites(), steer, { maxHeight: maxHeightFor(byId("screen")) });
+function openSupply(edges = screen.event.edges) {
+  const fresh = new Supply(link, linkedSites(), steer, { maxHeight: maxHeightFor(byId("screen")) });
+  fresh.addEdges(edges, knownSites);
+  return fresh;
 }
 
 // Its code is fetched behind the first picture.
@@ -107,9 +113,22 @@ function joinMesh() {
 }
 
 function leave() {
+  knownSites = supply?.sites ?? knownSites;
   supply?.close();
   peer?.leave();
   supply = peer = meshStatus = null;
+}
+
+// Only the player's gate is kept, so that no moment is shown twice. The past keeps its place, and gets a new player.
+function considerFreshStart() {
+  const { player, rewind, state } = screen;
+  const picture = player.showing ? "shown" : hls || document.hidden || EXCUSED.includes(state) ? "excused" : "missing";
+  const arrivals = rewind?.arrivals ?? supply?.arrivals;
+  if (!arrivals || !watchdog.isDue(performance.now(), picture, arrivals)) return;
+  player.use();
+  if (player.playsPast) return;
+  leave();
+  supply = openSupply();
 }
 
 // Nothing verifies HLS. So it comes only from the sites that the event names, never from the link's.
@@ -168,11 +187,18 @@ function followHls() {
   screen.update(hls.status);
 }
 
+// The browser is to blame only if a server is there, and has no stream for it.
+function statusWithoutMesh() {
+  if (supply.isOutage) return { state: "retrying", reason: "no tracker or server answers" };
+  return { state: supply.isRefused ? "unsupported" : "joining" };
+}
+
 // Ten times a second, and whenever there is news.
 function steer() {
   if (hls) followHls();
   considerRewind();
   considerRest();
+  considerFreshStart();
   if (!supply) return;
   if (peer && supply.shunsMesh) {
     peer.leave();
@@ -185,7 +211,7 @@ function steer() {
   if (!canRun() && supply.isRefused && !hls && endedAt === null && hlsSites().length > 0) startHls();
   considerHls();
   const lacksMesh = !canRun() || meshStatus?.state === "unsupported";
-  handleStatus(supply.steer(!lacksMesh && meshStatus ? meshStatus : { state: lacksMesh && supply.isRefused ? "unsupported" : "joining" }));
+  handleStatus(supply.steer(lacksMesh ? statusWithoutMesh() : (meshStatus ?? { state: "joining" })));
 }
 
 // After the end the page joins again, for the next event. It says "ended" until that plays, or its site is open.
@@ -193,6 +219,7 @@ function steer() {
 function handleEvent(event) {
   const now = performance.now();
   screen.describe(event);
+  watchdog.noteOffer(now, Boolean(event.on_air) && !screen.player.playsPast);
   if (event.open) {
     siteIsBehind = false;
     if (now - endedAt > FRESH_ANSWER_MS) endedAt = null;
@@ -201,7 +228,7 @@ function handleEvent(event) {
   const mayGoOn = !event.ended || link.trackers.length > 1;
   if (!supply && !isResting && mayGoOn && now - playedOutAt > LAST_VIDEO_MS) {
     supply = openSupply();
-    screen.player.reopen();
+    if (!screen.player.playsPast) screen.player.reopen();
   }
   supply?.addEdges(event.edges);
 }

@@ -20,6 +20,7 @@ export class LadderEdge extends Edge {
   stallMs = 0;
   flowMs = 0;
   base = 1;
+  rungs = RUNGS;
   piece = piece;
   #now = 0;
 
@@ -38,7 +39,7 @@ export class LadderEdge extends Edge {
 
   step(now) {
     for (const stream of this.streams) {
-      const frames = now >= stream.clockAt ? [clock(now), json(6, { stream: "1", base: this.base, rungs: RUNGS })] : [];
+      const frames = now >= stream.clockAt ? [clock(now), json(6, { stream: "1", base: this.base, rungs: this.rungs })] : [];
       if (frames.length) stream.clockAt = now + 250;
       for (; (stream.next + PER_PIECE) * FRAME_MS < now - 50; stream.next += PER_PIECE) {
         if (stream.next % GOP === 0) stream.rung = stream.nextRung;

@@ -1,8 +1,10 @@
-// When the watch page says that the event has ended: its own script, with a made-up viewer, site, screen and clock.
+// When the watch page says that the event has ended, and when it starts afresh: its own script, with a made-up viewer, site, screen and clock.
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { runInNewContext } from "node:vm";
+
+import { Watchdog } from "../../web/watchdog.js";
 
 const SCRIPT = readFileSync(new URL("../../web/index.js", import.meta.url), "utf8").replace(/^import .*/gm, "");
 const OPEN = { open: true, ended: false, fallbacks: ["https://relay.example.org/"] };
@@ -12,6 +14,9 @@ class Page {
   state; // What the screen was last given.
   viewer = null; // While there is one.
   hls = null;
+  screen;
+  supplies = [];
+  reopenings = 0;
   #now = 0;
   #hearSite;
   #tick;
@@ -21,6 +26,8 @@ class Page {
     const nothing = () => {};
     runInNewContext(SCRIPT, {
       URL,
+      Watchdog,
+      document: {},
       window: { get parent() { return this; } },
       location: "https://standby.example.org/",
       performance: { now: () => this.#now },
@@ -32,20 +39,24 @@ class Page {
       parseLink: () => ({ trackers, options: new URLSearchParams() }),
       followEvent: (_, onEvent) => (this.#hearSite = onEvent),
       Screen: class {
+        constructor() { page.screen = this; }
         event = {};
-        player = { use: (player = null) => (page.hls = player), steer: nothing, reopen: nothing };
+        player = { use: (player = null) => (page.hls = player), steer: nothing, reopen: () => ++page.reopenings };
         showWay = nothing;
         describe = (event) => (this.event = event);
-        update = ({ state }) => (page.state = state);
+        update = ({ state }) => (page.state = this.state = state);
       },
       // No edge has a stream for it.
       Supply: class {
+        constructor() { page.supplies.push(this); }
+        arrivals = { segments: 0, keyframes: 0 };
+        sites = [];
         isRefused = true;
         hasNoHeadStart = true;
         steer = (status) => status;
         trackers = [];
         follow = nothing;
-        addEdges = nothing;
+        addEdges = (edges = [], others = []) => this.sites.push(...edges, ...others);
         close = nothing;
       },
       Peer: class {
@@ -129,4 +140,72 @@ test("a lone server that says so is not called again", () => {
   page.pass(1, ENDED, "ended");
   page.pass(60, ENDED, "retrying");
   assert.deepEqual([page.state, page.viewer], ["ended", null]);
+});
+
+// For `seconds`, video arrives, with a keyframe each `gopS`.
+function deliver(page, seconds, gopS = 1) {
+  for (let second = 1; second <= seconds; ++second) {
+    const { arrivals } = page.supplies.at(-1);
+    ++arrivals.segments;
+    if (second % gopS === 0) ++arrivals.keyframes;
+    page.pass(1, OPEN, page.state === "paused" ? "paused" : "live");
+  }
+}
+
+test("a page that gets video and shows none starts afresh, and less often each time that does not help", () => {
+  const page = new Page();
+  const first = page.viewer;
+  deliver(page, 8);
+  assert.ok(page.supplies.length === 2 && page.viewer && page.viewer !== first);
+  deliver(page, 60);
+  assert.equal(page.supplies.length, 4);
+});
+
+test("a page that gets no video starts afresh only while the event is on the air", () => {
+  const page = new Page();
+  page.pass(60, OPEN, "retrying");
+  assert.equal(page.supplies.length, 1);
+  page.pass(16, { ...OPEN, on_air: true }, "retrying");
+  assert.equal(page.supplies.length, 2);
+});
+
+test("a page does not start afresh while it shows video, waits for a keyframe, has a break or is paused", () => {
+  const page = new Page();
+  deliver(page, 10, 9);
+  page.screen.player.showing = true;
+  deliver(page, 30);
+  page.screen.player.showing = false;
+  deliver(page, 1);
+  page.pass(30, OPEN, "retrying");
+  deliver(page, 4);
+  page.pass(0.1, OPEN, "paused");
+  deliver(page, 30);
+  assert.equal(page.supplies.length, 1);
+});
+
+test("a page that returns to live knows the edges at once", () => {
+  const page = new Page();
+  page.pass(1, { ...OPEN, edges: ["https://named/"] }, "live");
+  Object.assign(page.supplies[0], { isConfined: true, sites: ["https://learned/"] });
+  page.screen.rewind = { awayMs: 14_000 };
+  page.pass(1, OPEN, "live");
+  page.screen.rewind.awayMs = 0;
+  page.pass(0.1, OPEN, "live");
+  assert.deepEqual(page.supplies[1].sites, ["https://named/", "https://learned/"]);
+});
+
+test("a replay from a pair is not disturbed by the search for the next event", () => {
+  const page = new Page();
+  page.screen.player.playsPast = true;
+  page.pass(60, ENDED, "ended");
+  assert.deepEqual([page.supplies.length > 3, page.reopenings], [true, 0]);
+});
+
+test("a browser without WebRTC is not blamed for a server that is down", () => {
+  const page = new Page();
+  page.pass(1, { open: true }, "unsupported");
+  assert.equal(page.state, "unsupported");
+  page.supplies[0].isOutage = true;
+  page.pass(1, {}, "unsupported");
+  assert.equal(page.state, "retrying");
 });

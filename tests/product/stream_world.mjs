@@ -26,6 +26,7 @@ export class Edge {
   /** "up", "silent" (packets vanish), "down" (connections are reset), or a refusal as [status, body]. */
   state = "up";
   requests = [];
+  route = null;
   streams = new Set();
   segment = (id) => frame(4, signedSegment(id));
   #world;
@@ -62,6 +63,7 @@ export class Edge {
       if (this.state === "down") this.streams.delete(stream) && stream.body.error(new TypeError("reset"));
       if (typeof this.state === "string" && this.state !== "up") continue;
       if (now >= stream.clockAt) stream.body.enqueue(clock(now));
+      if (this.route && stream.clockAt === 0) stream.body.enqueue(json(3, this.route));
       if (now >= stream.clockAt) stream.clockAt = now + 250;
       while (stream.next <= this.#newest) stream.body.enqueue(this.segment(stream.next++));
     }
@@ -162,7 +164,7 @@ export class World {
 
   async #watch(supply) {
     for (; ; ++this.breaks) {
-      for await (const segment of supply.openVideo()) this.played.push({ id: segment.id, text: Buffer.from(segment).toString(), atMs: this.now, ageMs: this.now - segment.id * FRAME_MS });
+      for await (const segment of supply.openVideo()) this.played.push({ id: segment.id, text: Buffer.from(segment).toString(), atMs: this.now, ageMs: this.now - segment.id * FRAME_MS, labeledAgeMs: segment.ageMs });
     }
   }
 }

@@ -7,7 +7,7 @@
 //   bornAt    its birth by uptime(). Nor is it drawn or heard once isOverdue() says so.
 //   delayMs   the age at which the newest segment came.
 
-import { uptime } from "../time.js";
+import { sleptMs, uptime } from "../time.js";
 
 export const OLDEST_MS = 5950; // The promise, less a refresh or two.
 const LONGEST_TRANSIT_MS = 1000;
@@ -42,13 +42,14 @@ export class Gate {
   }
 
   // Numbers decide, since two viewers' clocks differ a little. But a later event may have lower ones.
+  // Births are compared without uptime()'s leaps, since the clock may only have been set.
   #isNew({ id, bornAt }) {
-    return id > this.#newest.id || bornAt - this.#newest.bornAt > OLDEST_MS;
+    return id > this.#newest.id || bornAt - sleptMs() - this.#newest.bornAt > OLDEST_MS;
   }
 
   #note(now, { id, bornAt }) {
     this.unseenMs += Math.min(now - this.#newest.cameAt, LONGEST_SEGMENT_MS);
     this.delayMs = now - bornAt;
-    this.#newest = { id, bornAt, cameAt: now };
+    this.#newest = { id, bornAt: bornAt - sleptMs(), cameAt: now };
   }
 }

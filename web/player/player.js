@@ -77,6 +77,10 @@ export class LivePlayer {
     return this.#player.bufferS;
   }
 
+  get playsPast() {
+    return this.#openPast !== null;
+  }
+
   // The number of the last live segment that it has had, or -1.
   get liveId() {
     return this.#gate.newestId;

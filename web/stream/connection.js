@@ -1,7 +1,7 @@
 // One request for an edge's HTTP stream. It passes on only segments that the event's key has signed.
 
 import { isOverdue } from "../player/gate.js";
-import { uptime } from "../time.js";
+import { sleptMs, uptime } from "../time.js";
 import { Downlink } from "./downlink.js";
 import { EdgeClock } from "./edge_clock.js";
 import { clockMs, FRAME, FrameSplitter, ladderIn, verifiedSegments } from "./format.js";
@@ -17,7 +17,7 @@ import { clockMs, FRAME, FrameSplitter, ladderIn, verifiedSegments } from "./for
  * @property {(route: Route) => void} onRoute
  * @property {(ladder: Ladder) => void} onLadder
  * @property {(leave: Refusal) => void} onLeave
- * @property {(rung: number, whole: Uint8Array) => void} onSigned A verified segment or piece, as it came.
+ * @property {(rung: number, whole: Uint8Array, keyframe: boolean) => void} onSigned A verified segment or piece, as it came, however old.
  * @property {(segment: Segment) => void} onSegment
  */
 
@@ -40,6 +40,7 @@ async function refusalIn(body) {
 
 export class Connection {
   openedAt = uptime();
+  #sleptMs = sleptMs();
   heardAt = -Infinity;
   videoAt = -Infinity;
   /** Of the last segment. */
@@ -47,7 +48,7 @@ export class Connection {
   clock = new EdgeClock();
   /** @type {Refusal | undefined} Why the edge is about to close the stream, once it has said so. */
   leaving;
-  /** @type {Promise<Refusal>} Why it has ended: the edge's reason, "absent" for a site without a stream, "forged" or "lost". */
+  /** @type {Promise<Refusal>} Why it has ended: the edge's reason, "absent" for a site without a stream, "rung" for one without the named rung, "forged" or "lost". */
   ended;
   downlink = new Downlink();
   #abort = new AbortController();
@@ -73,13 +74,23 @@ export class Connection {
     this.ended = this.#read(withOptions(url, options)).catch(() => ({ reason: "lost" })).finally(() => this.close());
   }
 
+  /** Whether uptime() has leapt since the request, so that `clock` may be wrong by as much. */
+  get hasSlept() {
+    return sleptMs() !== this.#sleptMs;
+  }
+
+  /** Whether the server has been asked to keep to one rung. */
+  get namesRung() {
+    return (this.#options.rung ?? "auto") !== "auto";
+  }
+
   close() {
     this.#abort.abort();
   }
 
   /** @param {Record<string, string>} options The server goes over to their rung at the next switch point. */
   async changeRung(options) {
-    if (Object.keys(options).every((name) => options[name] === this.#options[name])) return;
+    if (!this.#id || Object.keys(options).every((name) => options[name] === this.#options[name])) return;
     this.#options = options;
     const answer = await fetch(withOptions(this.#url, { change: this.#id, ...options }), { cache: "no-store", signal: this.#abort.signal }).catch(() => null);
     if (!answer?.ok) setTimeout(() => (this.#options = {}), CHANGE_RETRY_MS);
@@ -88,12 +99,12 @@ export class Connection {
   /** @type {(url: string) => Promise<Refusal>} */
   async #read(url) {
     const answer = await fetch(url, { cache: "no-store", priority: "high", signal: this.#abort.signal });
-    if (answer.status === 404 || !answer.body) return { reason: "absent" };
+    if (answer.status === 404 || !answer.body) return { reason: this.namesRung ? "rung" : "absent" };
     const [body, splitter] = [answer.body.getReader(), new FrameSplitter()];
     if (!answer.ok) return refusalIn(body);
     for (let chunk; (chunk = (await body.read()).value); ) {
       // An answer that took this long leaves too much doubt of the time.
-      if (this.clock.doubtMs === Infinity && uptime() - this.openedAt > DEAD_MS) break;
+      if (this.hasSlept || (this.clock.doubtMs === Infinity && uptime() - this.openedAt > DEAD_MS)) break;
       for (const frame of splitter.push(chunk)) {
         if (frame.type !== FRAME.segment && frame.type !== FRAME.piece) this.#take(frame.type, frame.payload);
         else if (!(await this.#takeSegments(frame))) return { reason: "forged" };
@@ -138,7 +149,7 @@ export class Connection {
       [this.videoAt, this.rung] = [uptime(), segment.rung];
       this.#listener.onSegment({ ...segment, bornAt, doubtMs });
     }
-    if (segments) this.#listener.onSigned(segments[0].rung, frame.payload.subarray(segments[0].rung ? 1 : 0));
+    if (segments) this.#listener.onSigned(segments[0].rung, frame.payload.subarray(segments[0].rung ? 1 : 0), segments[0].keyframe);
     return segments !== null;
   }
 }

@@ -3,6 +3,7 @@
 
 import { uptime } from "../time.js";
 import { Connection, DEAD_MS } from "./connection.js";
+import { ladderIn } from "./format.js";
 import { verifierFor } from "./verifier.js";
 
 /**
@@ -65,6 +66,11 @@ export class EdgeStream {
     return reasons.every(Boolean) ? reasons : null;
   }
 
+  /** A stream that is given these has room for as many new ones. */
+  get sites() {
+    return [...this.#edges.keys()].slice(0, MOST_EDGES / 2);
+  }
+
   /** @param {unknown} sites The URLs of further edges. */
   add(sites) {
     for (const site of matching(sites, /^https?:\/\/[\w.:[\]-]+(\/[\w./~%-]*)?$/i).map((url) => url.replace(/\/?$/, "/"))) {
@@ -86,7 +92,7 @@ export class EdgeStream {
       if (!old || edge.connection !== old) continue;
       old.close();
       this.#connect(site, edge);
-      edge.connection.clock = old.clock; // The first new clock frames wait in the old stream's queue.
+      if (!old.hasSlept) edge.connection.clock = old.clock; // The first new clock frames wait in the old stream's queue.
     }
   }
 
@@ -140,6 +146,7 @@ export class EdgeStream {
     const connection = (edge.connection = new Connection(url, this.#owner.query(), verifierFor(Uint8Array.from(this.#channel.channel)), this.#listenerFor(edge)));
     const { reason = "lost", retry_ms, edges } = await connection.ended;
     if (edge.connection !== connection) return;
+    if (reason === "rung") this.#owner.onLadder(ladderIn({}));
     if (this.#wasServed && reason === "lost" && connection.heardAt === -Infinity) edge.failures = Math.min(edge.failures, MOST_SILENT_FAILURES);
     const backoffMs = Math.min(Math.max(RETRY_MS.least * 2 ** edge.failures++, Number(retry_ms) || 0), RETRY_MS.most);
     // Two pages with one ticket would take the stream from each other in turn.

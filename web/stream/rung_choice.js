@@ -84,7 +84,9 @@ export class RungChoice {
   }
 
   get #named() {
-    return (this.wish.hidden && this.#numberOf(AUDIO_RUNG)) || this.#numberOf(this.wish.name);
+    const { hidden, name } = this.wish;
+    const hasStopped = name !== AUDIO_RUNG && !this.rungs[this.#numberOf(name) - 1]?.live && this.#highest(() => true) > 0;
+    return (hidden && this.#numberOf(AUDIO_RUNG)) || (hasStopped ? 0 : this.#numberOf(name));
   }
 
   /** @param {string | undefined} name */

@@ -8,7 +8,7 @@
 //
 // In a ladder the two may bring different rungs. Both wait here, and the rung changes only at a keyframe.
 
-import { uptime } from "../time.js";
+import { sleptMs, uptime } from "../time.js";
 import { Feed } from "./feed.js";
 import { SkipFinder } from "./skips.js";
 
@@ -69,7 +69,10 @@ export class Splicer {
   #queue = [];
   /** @type {Queued | undefined} */
   #last;
+  /** @type {Segment | undefined} It goes by its birth, since in a ladder its number is no segment's. */
+  #end;
   #playedAt = -Infinity;
+  #sleptMs = 0; // When it last played.
   #beganAt = -Infinity;
   #advancedAt = -Infinity;
   #oldestBornAt = -Infinity;
@@ -116,6 +119,11 @@ export class Splicer {
     return newest && this.#last ? newest.pacedFrom + this.delayMs - uptime() : 0;
   }
 
+  /** @param {number} doubtMs Of an edge's clock. Returns whether that leaves no room for the delay that it aims at. */
+  isCrampedBy(doubtMs) {
+    return doubtMs > HARMLESS_DOUBT_MS && this.#targetMs + doubtMs > MOST_DELAY_MS;
+  }
+
   /** Whether the page has been frozen, and has played nothing since. */
   get wasFrozen() {
     return this.#last !== undefined && this.#last.bornAt < this.#oldestBornAt;
@@ -141,6 +149,7 @@ export class Splicer {
 
   /** @param {Segment & {bornMs?: number}} segment `bornMs` is by the event's clock. */
   fromEdge(segment) {
+    if (segment.isEnd) return void (this.#end = segment);
     const clockMs = Number(segment.bornMs) - segment.bornAt;
     const [stepMs, slewMs] = [clockMs - this.#edge.clockMs, CLOCK.slew * Math.min(uptime() - this.#edge.cameAt, LONGEST_SILENCE_MS)];
     const lagMs = this.#last && Math.abs(stepMs) < CLOCK.smallStepMs ? stepMs - clamp(stepMs, -slewMs, slewMs) : 0;
@@ -200,7 +209,9 @@ export class Splicer {
 
   /** @param {Queued} segment */
   #add(segment) {
-    if (this.#last && segment.bornAt - this.#last.bornAt > OLDEST_MS) this.#last = undefined; // A later event may have lower numbers.
+    // A later event may have lower numbers. A leap of uptime() is no sign of one, since the clock may only have been set.
+    const leapMs = segment.id <= (this.#last?.id ?? -1) ? sleptMs() - this.#sleptMs : 0;
+    if (this.#last && segment.bornAt - leapMs - this.#last.bornAt > OLDEST_MS) this.#last = undefined;
     if (segment.id <= (this.#last?.id ?? -1) || this.#queue.length === MOST_QUEUED) return;
     let at = this.#queue.length;
     while (at > 0 && this.#queue[at - 1].id >= segment.id) --at;
@@ -216,13 +227,17 @@ export class Splicer {
     this.#advancedAt = uptime();
     while (this.#queue.length > 0) {
       const [next, now] = [this.#queue[0], uptime()];
-      const fits = !this.#last || (next.id > this.#last.id && (next.keyframe || next.isEnd || next.rung === this.rung));
+      const fits = !this.#last || (next.id > this.#last.id && (next.keyframe || next.rung === this.rung));
       const waitMs = fits ? this.#dueAt(now, next) - now : 0;
       if (waitMs >= 1) return void (this.#timer = setTimeout(() => this.#advance(), waitMs));
       this.#queue.shift();
       if (fits && next.bornAt >= this.#oldestBornAt && (next.mesh || this.#isPlayable(now, next))) this.#play(now, next);
       else if (fits) this.#skips.noteDrop();
     }
+    if (this.ended || !this.#end || uptime() < this.#end.bornAt + this.delayMs) return;
+    this.ended = true;
+    this.feed.break();
+    queueMicrotask(this.#onChange);
   }
 
   /** @param {Queued} next */
@@ -233,7 +248,6 @@ export class Splicer {
   /** @type {(now: number, next: Queued) => boolean} After a takeover, an edge may bring moments that have been shown. */
   #isPlayable(now, next) {
     if (now - next.bornAt > OLDEST_MS - excessDoubtMs(next)) return false;
-    if (next.isEnd) return this.#last !== undefined;
     return this.#goesOn(next) || (next.keyframe && next.pacedFrom > (this.#last?.pacedFrom ?? -Infinity) && !this.#skips.shown.has(next));
   }
 
@@ -247,7 +261,8 @@ export class Splicer {
     const newest = this.#queue[this.#queue.length - 1];
     const lacksCushion = (next.rung > 0 || next.media.length > LARGE_KEYFRAME_BYTES) && newest.pacedFrom - next.pacedFrom < START_CUSHION_MS;
     const cushionedAt = lacksCushion ? next.cameAt + LONGEST_CUSHION_WAIT_MS : now;
-    if (!this.#last) return Math.max(next.pacedFrom + Math.min(this.fixedDelayMs, MOST_DELAY_MS) - LONGEST_LEAD_MS, cushionedAt);
+    const firstDelayMs = Math.min(Math.min(this.fixedDelayMs, MOST_DELAY_MS) - LONGEST_LEAD_MS, MOST_DELAY_MS - excessDoubtMs(next));
+    if (!this.#last) return Math.max(next.pacedFrom + firstDelayMs, cushionedAt);
     this.#hurry(now);
     const dueAt = next.pacedFrom + this.delayMs - (next.mesh ? SAME_MOMENT_MS : 0);
     return this.#last.mesh && !next.mesh && next.rung !== this.rung ? Math.max(dueAt, this.#mesh.cameAt + MESH_PAUSE_MS) : dueAt;
@@ -268,16 +283,16 @@ export class Splicer {
     const glideMs = STRETCH * clamp(segment.pacedFrom - (this.#last ?? segment).pacedFrom, 0, 1000);
     const goesOn = this.#goesOn(segment);
     this.#skips.note(segment);
-    this.ended = Boolean(segment.isEnd);
-    if (this.ended || !goesOn) this.feed.break();
-    if (!this.ended) this.feed.play(segment);
+    if (segment.bornAt > (this.#end?.bornAt ?? Infinity) + LONGEST_SILENCE_MS) [this.#end, this.ended] = [undefined, false];
+    if (!goesOn) this.feed.break();
+    this.feed.play(segment);
     const hasMet = now - segment.cameAt < SAME_MOMENT_MS && now - this.#mesh.beganAt > HURRY_MS; // A viewer hurries at first.
     this.following = Boolean(segment.mesh) && !this.#leastMs && (this.following || hasMet || !goesOn);
     // A segment that came late has stopped the picture, and the delay has grown by as much.
     const delayMs = this.following || !goesOn ? ageMs : Math.max(this.delayMs, segment.cameAt - segment.pacedFrom);
     this.delayMs = Math.min(delayMs + clamp(this.#targetMs - delayMs, -glideMs, glideMs), MOST_DELAY_MS - excessDoubtMs(segment));
-    [this.#last, this.#playedAt] = [segment, now];
+    [this.#last, this.#playedAt, this.#sleptMs] = [segment, now, sleptMs()];
     if (resumes) this.#beganAt = now;
-    if (resumes || this.ended) queueMicrotask(this.#onChange);
+    if (resumes) queueMicrotask(this.#onChange);
   }
 }

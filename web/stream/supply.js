@@ -27,6 +27,7 @@ const OVERLOAD = { mostMs: 1000, bufferMs: 700, restMs: 60_000 };
 const HANDOVER_MS = 6000; // For which the stream keeps its rung, so that a viewer can take over.
 const NO_VIDEO_MS = 1500; // From any edge. This ends a rest from the mesh, while the buffer still plays.
 const LINE_DOWN_MS = 1000; // A longer silence of all hosts is the page's own outage.
+const REMEASURE_MS = 500; // For which the doubt of an edge's clock may pass by itself, before a new request measures it again. It doubles.
 // Most pages that share nothing are on phones, whose radio stops for a second now and then. A viewer that joins plays soon, so that the stream can end.
 const DELAY_MS = { sharing: 1450, notSharing: 2000, most: 2700, joiningViewer: 700 };
 // An older first keyframe gives a buffer at once. After a fault it must be from before the fault's end, which the page learns of late.
@@ -36,6 +37,8 @@ const NO_TICKET = "this event needs a ticket";
 const BAD_TICKET = "the ticket is not valid, has expired, or is in use by another viewer";
 
 export class Supply {
+  /** What has come by any way, played or not. */
+  arrivals = { segments: 0, keyframes: 0 };
   #stream;
   #splicer;
   #choice;
@@ -62,6 +65,7 @@ export class Supply {
   #lineSufficedAt = uptime();
   #meshCarriedAt = -Infinity;
   #streamedAt = -Infinity;
+  #doubt = { since: Infinity, patienceMs: REMEASURE_MS };
   #meshRest = { until: -Infinity, nextMs: OVERLOAD.restMs };
 
   /**
@@ -91,7 +95,10 @@ export class Supply {
         this.#splicer.fixedDelayMs = this.#stream.delayMs;
         this.#splicer.fromEdge({ ...segment, audioOnly: this.#nameOf(segment.rung) === AUDIO_RUNG });
       },
-      onSigned: (rung, whole) => this.#peer?.takeWhole(rung, whole),
+      onSigned: (rung, whole, keyframe) => {
+        this.#noteArrival(keyframe);
+        this.#peer?.takeWhole(rung, whole);
+      },
       onLadder: (ladder) => this.#choice.setLadder(ladder),
       onChange,
     });
@@ -124,6 +131,12 @@ export class Supply {
     return this.#stream.refusals !== null;
   }
 
+  /** Whether that is because servers are down or out of reach, and none is merely full. */
+  get isOutage() {
+    const reasons = this.#stream.refusals ?? [];
+    return !reasons.includes("full") && reasons.some((reason) => reason !== "absent");
+  }
+
   /** Whether an edge has given this page a stream. */
   get isServed() {
     return Boolean(this.#stream.connection);
@@ -139,6 +152,11 @@ export class Supply {
     return uptime() - (this.#stream.connection?.heardAt ?? -Infinity) < LINE_DOWN_MS ? this.#stream.trackers : [];
   }
 
+  /** The URLs of the edges that it would ask first. */
+  get sites() {
+    return this.#stream.sites;
+  }
+
   /** Empty without a ladder. */
   get rungs() {
     const own = this.#peer?.status.rungs;
@@ -150,10 +168,11 @@ export class Supply {
     this.#choice.wish = wish;
   }
 
-  /** @param {unknown} edges */
-  addEdges(edges) {
+  /** @type {(edges: unknown, others?: string[]) => void} `others` have a stream too, and may be origins. */
+  addEdges(edges, others) {
     this.#eventHasEdges ||= Array.isArray(edges) && edges.length > 0;
     this.#stream.add(edges);
+    this.#stream.add(others);
   }
 
   /** What the player reads. */
@@ -193,6 +212,7 @@ export class Supply {
     if (this.#meshCarries || mesh.state === "refused") this.#stream.close();
     else this.#stream.open(2); // The first edge's death may be what has cut the mesh off.
     this.#steerRung();
+    this.#reviewClock(now);
     return { ...this.#statusWith(mesh), ...(this.rungs.length > 0 && { rungs: this.rungs, rung: this.#nameOf(this.#splicer.rung) }) };
   }
 
@@ -217,6 +237,23 @@ export class Supply {
     [this.#peer, this.#hasHandedOver, this.#sharesLineUntil] = [null, false, now + OVERLOAD.mostMs];
     ++this.#turn;
     this.#splicer.noteMeshBreak();
+  }
+
+  /** @param {number} now A request that was slow on its way out leaves a doubt that nothing on its stream can lessen. */
+  #reviewClock(now) {
+    const [doubt, doubtMs] = [this.#doubt, this.#stream.connection?.clock.doubtMs];
+    const isCramped = this.#splicer.isCrampedBy(doubtMs ?? 0);
+    if (doubtMs !== undefined && !isCramped) doubt.patienceMs = REMEASURE_MS;
+    doubt.since = isCramped ? Math.min(doubt.since, now) : Infinity;
+    if (now - doubt.since < doubt.patienceMs) return;
+    doubt.patienceMs *= 2;
+    this.#stream.reconnect();
+  }
+
+  /** @param {boolean} keyframe */
+  #noteArrival(keyframe) {
+    ++this.arrivals.segments;
+    if (keyframe) ++this.arrivals.keyframes;
   }
 
   /** @param {number} heardAt When the viewer last heard any host. */
@@ -256,7 +293,9 @@ export class Supply {
 
   #steerRung() {
     const { connection } = this.#stream;
-    if (!connection?.rung) return;
+    if (!connection) return;
+    // A stream in a rung that has stopped has no keyframe to begin with.
+    if (!connection.rung) return void (connection.namesRung && this.#choice.wanted && connection.changeRung(this.#choice.options));
     const now = uptime();
     const kbps = connection.downlink.kbps(now);
     if (kbps !== null && now >= this.#sharesLineUntil && this.#choice.noteBandwidth(now, connection.rung, kbps, this.#splicer.msUntilCut)) this.#overfills = true;
@@ -294,6 +333,7 @@ export class Supply {
     const reader = peer.openVideo().getReader();
     let offset = Infinity; // From the viewer's clock to ours, by the quickest segment.
     for (let media, follows; (media = (await reader.read()).value) && this.#turn === turn; follows = Number(media.id)) {
+      this.#noteArrival(media.keyframe);
       offset = Math.min(offset, uptime() - media.sentMs);
       this.#splicer.fromMesh({ id: Number(media.id), keyframe: media.keyframe, rung: media.rung ?? 0, audioOnly: media.audioOnly, bornAt: media.sentMs + offset - media.ageMs, media }, follows);
     }

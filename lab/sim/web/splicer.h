@@ -36,6 +36,8 @@ class Splicer {
   // Whether the page has been frozen, and has played nothing since.
   [[nodiscard]] bool was_frozen() const { return last_ && last_->born < oldest_; }
   [[nodiscard]] bool playing(Instant now) const;
+  // Whether so much doubt of an edge's clock leaves no room for the delay that it aims at.
+  [[nodiscard]] bool is_cramped_by(Instant now, Duration doubt) const;
   [[nodiscard]] bool mesh_suffices(Instant now) const;
   // The first segment that is missing, if it could still be played, and the rung of the one before it.
   [[nodiscard]] std::optional<std::pair<SegmentId, Rung>> wanted(Instant now) const;

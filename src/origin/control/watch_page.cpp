@@ -123,6 +123,7 @@ struct WatchPage::Site {
     begun = host_now() - on_air_at < kLongestBreak;
     describe();
     page.description().update({{"viewers", news.viewers},
+                               {"on_air", news.on_air},
                                {"interrupted", begun && !news.on_air},
                                {"open", (!news.ended && !news.closing) || news.next_is_on},
                                {"ended", news.ended && !news.next_is_on}});

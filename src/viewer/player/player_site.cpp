@@ -28,7 +28,12 @@ http::Response respond(const std::shared_ptr<Showing>& showing, const http::Requ
 
 struct PlayerSite::Choice {
   std::mutex mutex;
-  std::optional<std::string> name;
+  std::string name;
+
+  std::string read() {
+    const std::scoped_lock lock{mutex};
+    return name;
+  }
 
   // To POST /wish?rung=NAME.
   http::Response respond(const Ladder& ladder, std::string_view query) {
@@ -42,13 +47,15 @@ struct PlayerSite::Choice {
   }
 };
 
-Result<PlayerSite> PlayerSite::open(const Address& address, std::optional<Rate> max_upload,
+Result<PlayerSite> PlayerSite::open(const Address& address, const ViewerConfig& config,
                                     std::string title) {
-  const auto showing = std::make_shared<Showing>(max_upload);
+  const auto showing = std::make_shared<Showing>(config.max_upload);
   const auto choice = std::make_shared<Choice>();
+  choice->name = config.rung.name;
   const auto handler = [showing, choice, title = std::move(title)](const http::Request& request) {
     if (request.path == "/wish" && request.method == "POST")
       return choice->respond(showing->ladder(), request.query);
+    showing->set_wish(choice->read());
     return request.path == "/title" ? http::Response{.body = title} : respond(showing, request);
   };
   return http::Server::start(address, handler).map([&](http::Server server) {
@@ -72,10 +79,7 @@ void PlayerSite::set_ladder(const Ladder& ladder) {
   server_.post([showing = showing_, ladder] { showing->set_ladder(ladder); });
 }
 
-std::optional<std::string> PlayerSite::take_choice() {
-  const std::scoped_lock lock{choice_->mutex};
-  return std::exchange(choice_->name, std::nullopt);
-}
+std::string PlayerSite::choice() const { return choice_->read(); }
 
 std::string PlayerSite::page_url() const { return fmt::format("http://{}/", server_.address().to_string()); }
 

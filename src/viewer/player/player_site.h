@@ -12,13 +12,13 @@ class Showing;
 // The player page and the plain MPEG-TS address.
 class PlayerSite {
  public:
-  static Result<PlayerSite> open(const Address& address, std::optional<Rate> max_upload, std::string title);
+  static Result<PlayerSite> open(const Address& address, const ViewerConfig& config, std::string title);
 
   void show(ViewerEvent event);
   void update(Instant now, const ViewerStats& stats);
   void set_ladder(const Ladder& ladder);
-  // The rung that the page's menu has chosen since the last call. Empty stands for "auto".
-  [[nodiscard]] std::optional<std::string> take_choice();
+  // The rung that the page's menu has chosen, or else the config's. Empty stands for "auto".
+  [[nodiscard]] std::string choice() const;
 
   [[nodiscard]] std::string page_url() const;
   [[nodiscard]] std::string stream_url() const;

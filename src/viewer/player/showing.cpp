@@ -66,6 +66,7 @@ std::string Showing::status_json(Instant now) const {
       {"suppliers", suppliers_of(stats_)},
       {"rungs", rungs_of(ladder_)},
       {"rung", rung_name()},
+      {"wish", wish_.empty() ? "auto" : wish_},
       {"hops", most_hops(stats_)},
       {"stream_kbps", stats_.stream_rate.to_kbps()},
       {"upload_kbps", upload_.rate().to_kbps()},

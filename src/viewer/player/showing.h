@@ -18,6 +18,8 @@ class Showing {
 
   void set_max_upload(std::optional<Rate> most) { max_upload_ = most; }
   void set_ladder(const Ladder& ladder) { ladder_ = ladder; }
+  // The name of the rung that the person has chosen, or empty.
+  void set_wish(std::string name) { wish_ = std::move(name); }
   void note(Instant now, ViewerEvent event);
   // About once a second.
   void update(Instant now, const ViewerStats& stats);
@@ -32,6 +34,7 @@ class Showing {
 
   std::optional<Rate> max_upload_;
   Ladder ladder_;
+  std::string wish_;
   Rung rung_ = kWholeStream;  // Of the last played segment.
   CounterJoiner counters_;
   PlayerFeed feed_;

@@ -1,0 +1,125 @@
+// A page that could have a picture has one within seconds, on virtual time.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { Gate } from "../../web/player/gate.js";
+import { LadderEdge, RUNGS } from "./ladder_world.mjs";
+import { Edge, frame, FRAME_MS, le, signedSegment, World } from "./stream_world.mjs";
+
+const story = (name, tell) => test(name, (context) => tell(new World(context)));
+
+function assertPlays({ played, now }) {
+  assert.ok(now - played.at(-1)?.atMs < 150, "it has no picture");
+  assert.deepEqual(played.filter(({ id }, i) => id <= played[i - 1]?.id), []);
+}
+
+function setClockForward(ms) {
+  const { now } = Date;
+  Date.now = () => now() + ms;
+}
+
+// The first `count` requests take so long to reach the edge.
+function delayRequests(edge, ms, count = 1) {
+  const answer = edge.answer.bind(edge);
+  edge.answer = async (url, signal) => {
+    if (count-- > 0) await new Promise((resolve) => setTimeout(resolve, ms));
+    return answer(url, signal);
+  };
+}
+
+story("a late first request does not keep the picture from an event with the longest delay", async (world) => {
+  world.edges.a.route = { delay_ms: 5000 };
+  delayRequests(world.edges.a, 3100);
+  world.open("a");
+  await world.run(8000);
+  assertPlays(world);
+  await world.run(25_000);
+  assert.ok(world.breaks === 0 && world.played.at(-1).ageMs > 4900);
+});
+
+story("a late first request does not make a ladder's video look old for good", async (world) => {
+  delayRequests((world.edges.a = new LadderEdge(world)), 3100);
+  world.open("a");
+  await world.run(40_000);
+  assertPlays(world);
+  assert.ok(world.breaks === 0 && world.played.at(-1).labeledAgeMs < 3000);
+});
+
+story("a line on which every request is slow keeps its stream", async (world) => {
+  delayRequests(world.edges.a, 2000, Infinity);
+  world.open("a");
+  await world.run(20_000);
+  assert.deepEqual([world.breaks, world.edges.a.requests.length], [0, 1]);
+});
+
+for (const stepMs of [1500, 3500, 5500, 30_000]) {
+  story(`the picture goes on, and is as young as before, when the clock is set forward by ${stepMs} ms`, async (world) => {
+    world.open("a");
+    await world.run(8000);
+    for (let step = 0; step < 8; ++step) {
+      setClockForward(stepMs);
+      await world.run(4005);
+      assertPlays(world);
+    }
+    const { ageMs, labeledAgeMs } = world.played.at(-1);
+    assert.ok(Math.abs(labeledAgeMs - ageMs) < 200, `${ageMs} ms pass for ${labeledAgeMs}`);
+  });
+}
+
+story("the gate shows no moment twice when the clock is set forward", async () => {
+  const gate = new Gate();
+  const isRepeat = async (id) => (await gate.admit(ReadableStream.from([{ id, sentMs: 0, ageMs: 1000 }])).getReader().read()).value.repeated;
+  assert.equal(await isRepeat(30), false);
+  setClockForward(30_000);
+  assert.deepEqual([await isRepeat(25), await isRepeat(31)], [true, false]);
+});
+
+async function pickSmall(world) {
+  const edge = (world.edges.a = new LadderEdge(world));
+  world.open("a");
+  world.supply.wish = { name: "small" };
+  await world.run(6000);
+  assert.match(world.played.at(-1).text, /^small/);
+  return edge;
+}
+
+story("a picked rung gives way while it has no video, and is taken again afterward", async (world) => {
+  const edge = await pickSmall(world);
+  edge.rungs = RUNGS.map((rung) => ({ ...rung, live: rung.name !== "small" }));
+  await world.run(5000);
+  assert.match(world.played.at(-1).text, /^large/);
+  edge.rungs = RUNGS;
+  await world.run(5000);
+  assert.match(world.played.at(-1).text, /^small/);
+});
+
+story("a picked rung that the event no longer has gives way", async (world) => {
+  for (const { body } of (await pickSmall(world)).streams) body.error(new TypeError("reset"));
+  const edge = (world.edges.a = new Edge(world));
+  edge.answer = async (url, signal) => (url.searchParams.get("rung") === "auto" ? Edge.prototype.answer.call(edge, url, signal) : new Response("{}", { status: 404 }));
+  await world.run(4000);
+  assertPlays(world);
+  assert.deepEqual([world.played.at(-1).text.slice(0, 5), world.status.rungs], ["frame", undefined]);
+});
+
+story("a ladder's end is told after its last picture, though its number is only a serial", async (world) => {
+  const edge = (world.edges.a = new LadderEdge(world));
+  world.open("a");
+  await world.run(10_000);
+  const [{ next }] = edge.streams;
+  edge.step = () => {};
+  edge.send(frame(7, Buffer.concat([le(1, 1), signedSegment(7, { media: Buffer.of(), bornMs: world.now - 50, rung: [1] })])));
+  await world.run(3000);
+  assert.deepEqual([world.status.state, world.played.at(-1).id], ["ended", next - 2]);
+});
+
+story("an end that comes long after the last picture is told", async (world) => {
+  world.open("a");
+  await world.run(2000);
+  const [{ next }] = world.edges.a.streams;
+  world.edges.a.segment = () => Buffer.of();
+  await world.run(250 * FRAME_MS);
+  world.edges.a.send(frame(4, signedSegment(next, { media: Buffer.of(), bornMs: world.now - 50 })));
+  await world.run(3000);
+  assert.equal(world.status.state, "ended");
+});
