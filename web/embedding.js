@@ -9,11 +9,24 @@ export function serveEmbedder(screen) {
 
   screen.player.cues.onCue = (cue) => parent.postMessage({ mixcastCue: cue }, "*");
 
+  let place = null; // A `currentTime` that waits for rewind to be on offer.
+  const seek = (staysPaused) => {
+    if (place === null || !screen.rewind?.isOffered) return;
+    const seconds = place;
+    place = null;
+    screen.rewind.seekTo(seconds);
+    if (staysPaused) controls.set({ paused: true });
+  };
+
   let told;
   screen.onUpdate = () => {
-    const { paused, muted, volume, quality, captions, lists } = controls;
+    seek(controls.paused);
+    const { paused, muted, volume, lists } = controls;
+    const wishes = { quality: controls.quality, language: controls.language, captions: controls.captions };
     const [qualities, languages, captionChannels] = CHOICES.map((choice) => lists[choice]?.offers.map(({ value }) => value) ?? []);
-    const tracks = { quality, rung: screen.rung, language: lists.language?.chosen ?? controls.language, captions, qualities, languages, captionChannels };
+    const quality = qualities.includes(wishes.quality) ? wishes.quality : "auto";
+    const captions = captionChannels.includes(wishes.captions) ? wishes.captions : "off";
+    const tracks = { wishes, quality, rung: screen.rung, language: lists.language?.chosen ?? controls.language, captions, qualities, languages, captionChannels };
     const report = { state: screen.state, paused, muted, volume, ...tracks, ...screen.rewind?.times, title: screen.event.title ?? "", viewers: screen.event.viewers ?? null };
     if (told !== (told = JSON.stringify(report))) parent.postMessage({ mixcast: report }, "*");
   };
@@ -21,13 +34,14 @@ export function serveEmbedder(screen) {
   addEventListener("message", ({ source, data }) => {
     if (source !== parent) return;
     const { paused, muted, volume, currentTime } = data?.mixcast ?? {};
-    if (typeof currentTime === "number" && !Number.isNaN(currentTime)) screen.rewind?.seekTo(currentTime);
+    if (typeof currentTime === "number" && !Number.isNaN(currentTime)) place = currentTime;
+    seek(false);
     if (typeof paused === "boolean") controls.set({ paused });
-    if (typeof muted === "boolean") controls.set({ muted });
+    if (typeof muted === "boolean") controls.set({ muted }, false);
     if (volume >= 0 && volume <= 1) controls.set({ volume: Number(volume) });
     for (const choice of CHOICES) {
       const value = data?.mixcast?.[choice];
-      if (typeof value === "string" && /^[\w-]{1,12}$/.test(value)) controls.set({ [choice]: value });
+      if (typeof value === "string" && /^[\w-]{1,12}$/.test(value)) controls.set({ [choice]: value }, false);
     }
   });
 }

@@ -61,9 +61,9 @@ function openSupply(edges = screen.event.edges) {
   return fresh;
 }
 
-// Its code is fetched behind the first picture.
+// Its code is fetched behind the first picture, if one is on its way.
 function considerRewind() {
-  if (!screen.event.rewind || hls || (!screen.player.showing && endedAt === null)) return;
+  if (!screen.event.rewind || hls || !(screen.player.showing || ["ended", "interrupted", "paused", "listening"].includes(screen.state))) return;
   loadRewind(({ Rewind }) => {
     screen.rewind = new Rewind(screen, byId("screen"), link, linkedSites());
     screen.refresh();

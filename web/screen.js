@@ -6,6 +6,8 @@ import { Story, wordsFor } from "./story.js";
 
 // What the audience is doing, as far as a fan in each state can tell. Other states show no count.
 const AUDIENCE = { live: "watching", rewound: "watching", listening: "watching", paused: "watching", buffering: "watching", skipping: "watching", upcoming: "waiting", waiting: "waiting", interrupted: "waiting" };
+const WITH_CONTROLS = ["live", "rewound", "replay", "listening", "paused", "buffering", "skipping"];
+const STUCK = ["interrupted", "unreachable", "unplayable"]; // In these the past, or another quality, may have a picture.
 const WAYS = ["mesh", "tunneled", "plain", "native"];
 
 export class Screen {
@@ -82,7 +84,7 @@ export class Screen {
     const [badge, headline = "", detail = ""] = wordsFor(state, this.#status, this.event);
     const { viewers } = this.event;
     document.body.dataset.state = state;
-    this.player.controls.available = ["live", "rewound", "replay", "listening", "paused", "buffering", "skipping"].includes(state);
+    this.player.controls.available = WITH_CONTROLS.includes(state) || (STUCK.includes(state) && (this.player.controls.quality !== "auto" || Boolean(this.rewind?.isOffered)));
     byId("curtain").hidden = ["live", "rewound", "replay", "paused"].includes(state);
     show({ badge, headline, detail, viewers: viewers > 0 && AUDIENCE[state] ? `${viewers.toLocaleString()} ${AUDIENCE[state]}` : "" });
     this.onUpdate?.();

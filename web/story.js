@@ -48,12 +48,13 @@ export const wordsFor = (state, status, event) => WORDS[state](status, event);
 export class Story {
   reason = ""; // The viewer's last, since it last played.
   #liveAt = null;
+  #hasEnded = false; // The event whose past was last shown.
   #ignoredSince = null;
 
   // One of the states above. `status` is the viewer's, `event` is from event.js, and `now` counts from the page's start.
   stateAt(now, status, event, player) {
     if (status.state === "live") return this.#whileVideoComes(now, status, player);
-    if (status.state === "ended") [this.#liveAt, this.reason] = [null, ""]; // What comes now is another event.
+    if (status.state === "ended" || this.#hasEnded) [this.#liveAt, this.reason, this.#hasEnded] = [null, "", false]; // What comes now is another event.
     if (status.state === "unsupported" && status.edgesAreFull) return "blocked";
     if (status.state === "broken") this.reason = BROKEN;
     if (!["broken", "joining", "retrying", "skipping", "paused"].includes(status.state)) return status.state;
@@ -67,6 +68,7 @@ export class Story {
   #whileVideoComes(now, status, { canPlay, showing, audioOnly, controls }) {
     if (!canPlay) return "unplayable";
     if (controls.paused || showing || audioOnly) [this.#liveAt, this.reason] = [now, ""];
+    this.#hasEnded = Boolean(status.hasEnded);
     if (controls.paused) return "paused";
     if (audioOnly && controls.quality === "audio") return "listening";
     if (showing || (audioOnly && document.hidden)) return status.past ?? "live";

@@ -4,18 +4,13 @@ import { test } from "node:test";
 
 import { Gate } from "../../web/player/gate.js";
 import { LadderEdge, RUNGS } from "./ladder_world.mjs";
-import { Edge, frame, FRAME_MS, le, signedSegment, World } from "./stream_world.mjs";
+import { Edge, frame, FRAME_MS, le, setClockForward, signedSegment, World } from "./stream_world.mjs";
 
 const story = (name, tell) => test(name, (context) => tell(new World(context)));
 
 function assertPlays({ played, now }) {
   assert.ok(now - played.at(-1)?.atMs < 150, "it has no picture");
   assert.deepEqual(played.filter(({ id }, i) => id <= played[i - 1]?.id), []);
-}
-
-function setClockForward(ms) {
-  const { now } = Date;
-  Date.now = () => now() + ms;
 }
 
 // The first `count` requests take so long to reach the edge.
@@ -33,7 +28,7 @@ story("a late first request does not keep the picture from an event with the lon
   world.open("a");
   await world.run(8000);
   assertPlays(world);
-  await world.run(25_000);
+  await world.run(35_000); // The delay glides by 8%.
   assert.ok(world.breaks === 0 && world.played.at(-1).ageMs > 4900);
 });
 
@@ -122,4 +117,29 @@ story("an end that comes long after the last picture is told", async (world) => 
   world.edges.a.send(frame(4, signedSegment(next, { media: Buffer.of(), bornMs: world.now - 50 })));
   await world.run(3000);
   assert.equal(world.status.state, "ended");
+});
+
+story("a page whose mesh keeps losing pictures takes the stream, and lets it go once the loss has ended", async (world) => {
+  world.open("a");
+  await world.run(1000);
+  world.viewer.playAt(800);
+  await world.run(10_000);
+  assert.equal(world.edges.a.streams.size, 0);
+  world.viewer.loses = (id) => id % 75 >= 60;
+  await world.run(12_000);
+  const from = world.played.length;
+  await world.run(20_000);
+  assertPlays(world);
+  assert.equal(world.played.at(-1).id - world.played[from].id, world.played.length - 1 - from);
+  world.viewer.loses = () => false;
+  await world.run(20_000);
+  assert.equal(world.edges.a.streams.size, 0);
+});
+
+story("a page without a ticket is refused once, and not again when a tracker is reached or more edges are named", async (world) => {
+  world.edges.a.state = world.edges.b.state = [403, { reason: "ticket" }];
+  world.open("a");
+  await world.run(500);
+  world.supply.addEdges(["https://b"]);
+  assert.deepEqual([{}, { connected: true }].map((mesh) => world.supply.steer({ state: "joining", ...mesh }).state), ["refused", "refused"]);
 });

@@ -8,7 +8,8 @@ export const FRAME_MS = 40;
 export const GOP = 25;
 const [STEP_MS, EPOCH_MS] = [5, 1.8e12];
 const { publicKey, privateKey } = generateKeyPairSync("ed25519");
-const sha256 = (bytes) => createHash("sha256").update(bytes).digest();
+export const sha256 = (bytes) => createHash("sha256").update(bytes).digest();
+export const signature = (bytes) => sign(null, sha256(bytes), privateKey);
 export const le = (value, bytes) => Buffer.from(new BigUint64Array([BigInt(value)]).buffer, 0, bytes);
 export const frame = (type, payload) => Buffer.concat([le(type, 1), le(payload.length, 3), payload]);
 export const json = (type, value) => frame(type, Buffer.from(JSON.stringify(value)));
@@ -20,6 +21,11 @@ export function signedSegment(id, { media = Buffer.from(`frame ${id}`), bornMs =
   const body = Buffer.concat([le(id, 6), le(media.length, 2), le(0, 2), le(id % GOP ? 0 : 0x80, 1), birth, le(0, 4), media, le(0, 3)]);
   const context = Buffer.from(media.length ? "segment" : "end");
   return Buffer.concat([body, sign(null, sha256(Buffer.concat([le(context.length, 4), context, le(last, 6), birth, sha256(Buffer.concat([body, Buffer.from(rung)]))])), privateKey)]);
+}
+
+export function setClockForward(ms) {
+  const { now } = Date;
+  Date.now = () => now() + ms;
 }
 
 export class Edge {
@@ -74,6 +80,7 @@ export class Viewer extends EventTarget {
   status = { state: "joining" };
   opened = 0;
   media = (id) => Buffer.from(`frame ${id}`);
+  loses = () => false;
   #video;
   #next = null;
 
@@ -104,6 +111,8 @@ export class Viewer extends EventTarget {
     this.status = { state: "live", connected: true, neighbors: 3, unheardMs: 0 };
     for (this.#next ??= due - (due % GOP); this.#next <= due; ++this.#next) {
       const id = this.#next;
+      if (this.loses(id) && !this.loses(id - 1)) this.#video.close();
+      if (this.loses(id)) continue;
       this.#video.enqueue(Object.assign(this.media(id), { id: BigInt(id), keyframe: id % GOP === 0, sentMs: now + 777, ageMs: now - id * FRAME_MS }));
     }
   }
@@ -159,7 +168,7 @@ export class World {
   }
 
   #steer() {
-    this.status = this.supply.steer(this.viewer.status);
+    this.status = this.supply?.steer(this.viewer.status);
   }
 
   async #watch(supply) {

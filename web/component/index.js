@@ -113,10 +113,12 @@ export class MixcastPlayer extends (globalThis.HTMLElement ?? Object) {
     const link = this.isConnected && isWebLink ? withTicket(this.src, this.ticket) : null;
     if (link && this.#link === link) return;
     this.#giveBack();
-    this.#link = link;
-    const { paused, muted, volume, quality, language, captions } = this;
+    const isSameEvent = link && this.#link && withTicket(link, "-") === withTicket(this.#link, "-");
+    const { paused, muted, volume, quality, language, captions, wishes, isPast, currentTime } = this.#report;
     const kept = { paused, muted, volume, quality, language, captions };
-    this.#wishes ??= { ...kept };
+    if (this.#link && !isSameEvent) delete this.#wishes?.currentTime;
+    this.#wishes ??= { ...kept, ...wishes, ...(isSameEvent && isPast && { currentTime }) };
+    this.#link = link;
     this.#openFrame();
     this.#take({ ...UNKNOWN, state: this.src && !isWebLink ? "link" : "joining", ...kept });
   }

@@ -31,21 +31,23 @@ export class Controls {
   // "Fewer glitches" rides out a stall of 1.5 s. Off, since the page then adds 1.6 s of delay, not 0.1. A fan turns it
   // on when the picture stutters. How many glitches it saves was not measured (journal/player.md).
   steady = storage.get("steady") ?? false;
-  quality = "auto"; // It is not remembered, since the next event has other rungs.
+  quality = storage.get("quality") ?? "auto"; // An event that lacks this rung plays as with "auto".
   language = storage.get("language") ?? "";
   captions = storage.get("captions") ?? "off";
   lists = {}; // For each of those three, what the stream has: its `offers`, and the `chosen` one.
   #screen;
   #onChange;
+  #isFans;
   #blocked = false;
   #available = false;
   #idleTimer;
 
-  // `keysFrom` is the element, or the document, whose keys count.
-  constructor(screen, onChange, { keysFrom = screen, muted = false }) {
+  // `keysFrom` is the element, or the document, whose keys count. A player that is given `muted` is a preview, and no fan's.
+  constructor(screen, onChange, { keysFrom = screen, muted }) {
     this.#screen = screen;
     this.#onChange = onChange;
-    this.muted = muted;
+    this.#isFans = muted === undefined;
+    this.muted = muted ?? storage.get("muted") ?? false;
     screen.tabIndex = -1;
     screen.insertAdjacentHTML("beforeend", MARKUP);
     this.#wireButtons();
@@ -58,9 +60,10 @@ export class Controls {
   }
 
   // Any of `paused`, `muted`, `volume`, `steady`, `quality`, `language` and `captions`.
-  set(changes) {
+  // What a site asks of `muted` and `quality` is no choice of the fan's, and is not remembered.
+  set(changes, isFans = this.#isFans) {
     Object.assign(this, changes);
-    for (const name of ["volume", "steady", "language", "captions"]) if (name in changes) storage.set(name, this[name]);
+    for (const name of ["volume", "steady", "language", "captions", ...(isFans ? ["muted", "quality"] : [])]) if (name in changes) storage.set(name, this[name]);
     this.#onChange();
     this.#render();
     this.#wake();

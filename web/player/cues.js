@@ -9,6 +9,7 @@ const LATEST_MS = 10_000; // A cue that is further behind the picture belongs to
 const MOST_WAITING = 256;
 const SOON_MS = 250; // More than passes between two calls of advance().
 const ROUNDING_MS = 1;
+const LONGEST_STEP_BACK_MS = 1000; // Of a player that resumes.
 
 /** @type {(pts: number, from: number) => number} Across the wrap of timestamps. */
 const ahead = (pts, from) => pts - from - WRAP_MS * Math.round((pts - from) / WRAP_MS);
@@ -17,12 +18,13 @@ export class Cues {
   /** @type {((detail: Detail) => void) | undefined} */
   onCue;
   #shownPts;
-  /** @type {{key: string, pts: number, detail: Detail}[]} */
+  /** @type {{key: string, pts: number, readPts: number, detail: Detail, hasWaited?: boolean}[]} */
   #waiting = [];
   /** @type {Map<string, number>} When each was told. Encoders repeat SCTE-35, and a player that reopens gets segments again. */
   #told = new Map();
   #refresh = 0;
   #isSeeking = false;
+  #lastShown = NaN;
 
   /** @param {() => number} shownPts Of the picture on the screen, in ms. */
   constructor(shownPts) {
@@ -34,10 +36,12 @@ export class Cues {
     if (!this.onCue) return;
     const key = `${pts} ${hex(detail.data)}`;
     for (const [each, at] of this.#told) if (performance.now() - at > LATEST_MS) this.#told.delete(each);
-    if (this.#told.has(key) || this.#waiting.some((cue) => cue.key === key)) return;
+    const twin = this.#waiting.find((cue) => cue.key === key);
+    if (twin) twin.hasWaited = false;
+    if (twin || this.#told.has(key)) return;
     const canceled = detail.type === "scte35" && detail.command === "cancel" ? detail.eventId : NaN;
     const others = this.#waiting.filter((cue) => cue.detail.type !== "scte35" || cue.detail.eventId !== canceled || ahead(cue.pts, nextPts) < 0);
-    this.#waiting = [...others.slice(-MOST_WAITING), { key, pts: pts ?? nextPts, detail }];
+    this.#waiting = [...others.slice(-MOST_WAITING), { key, pts: pts ?? nextPts, readPts: nextPts, detail }];
   }
 
   /** The next picture does not follow the last. Cues that lie before it have been left out with their pictures. */
@@ -48,6 +52,7 @@ export class Cues {
   /** Call several times a second, and after each picture if the player tells of them. */
   advance() {
     const shown = this.#shownPts();
+    if (Number.isFinite(shown)) this.#follow(shown);
     const latestMs = this.#isSeeking ? ROUNDING_MS : LATEST_MS;
     this.#isSeeking &&= !Number.isFinite(shown);
     const due = this.#waiting.filter(({ pts }) => ahead(pts, shown) <= ROUNDING_MS).sort((a, b) => ahead(a.pts, b.pts));
@@ -59,5 +64,13 @@ export class Cues {
     if (!this.#waiting.some(({ pts }) => ahead(pts, shown) < SOON_MS)) return;
     cancelAnimationFrame(this.#refresh);
     this.#refresh = requestAnimationFrame(() => this.advance());
+  }
+
+  /** @param {number} shown When timestamps go back, a cue that came at a later one belongs to another timeline, or will come again. */
+  #follow(shown) {
+    const goesBack = ahead(shown, this.#lastShown) < -LONGEST_STEP_BACK_MS;
+    this.#waiting = this.#waiting.filter(({ readPts, hasWaited }) => !(goesBack && hasWaited && ahead(readPts, shown) > 0));
+    for (const cue of this.#waiting) cue.hasWaited = true;
+    this.#lastShown = shown;
   }
 }

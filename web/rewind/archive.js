@@ -1,7 +1,7 @@
 // An event's past as this page can verify it: the newest head, and slices of that head's event.
 
 import { verifierFor } from "../stream/verifier.js";
-import { uptime } from "../time.js";
+import { sleptMs, uptime } from "../time.js";
 import { Forgery, readHead, readSlice, slotAt } from "./format.js";
 import { Refusal, Servers } from "./servers.js";
 
@@ -28,7 +28,10 @@ export class Archive {
   /** @type {import("./format.js").Verifier | undefined} */
   #verifier;
   #folder = ""; // The secret one of an event with tickets.
-  #offsetMs = -Infinity; // From uptime() to the event's clock, less up to a keyframe interval.
+  // From performance.now() to the event's clock, less up to a keyframe interval. It only rises, so it cannot go by
+  // uptime(), which leaps when the device's clock is set. After a sleep, the next head corrects it.
+  #offsetMs = -Infinity;
+  #sleptMs = sleptMs(); // When the last head came.
   #askedAt = -Infinity;
   #failures = 0;
 
@@ -48,6 +51,16 @@ export class Archive {
     return this.#refusals >= 3;
   }
 
+  /** Whether the last try for a head has failed. */
+  get isOutOfReach() {
+    return this.#failures > 0;
+  }
+
+  /** Whether the machine may have slept since the last head. */
+  get hasSlept() {
+    return sleptMs() !== this.#sleptMs;
+  }
+
   /** Whether there is something to play, and of the event that the page shows. */
   get isOpen() {
     return this.head.event !== "" && !this.isRefused && !isOfAnotherEvent(this.head, this.#live());
@@ -57,7 +70,7 @@ export class Archive {
   get range() {
     const { from_ms, to_ms, window_ms, ended } = this.head;
     if (ended) return { fromMs: from_ms, toMs: to_ms };
-    const toMs = uptime() + this.#offsetMs;
+    const toMs = performance.now() + this.#offsetMs;
     return { fromMs: Math.max(from_ms, Math.min(toMs - window_ms + WINDOW_MARGIN_MS, to_ms)), toMs };
   }
 
@@ -71,7 +84,7 @@ export class Archive {
         this.#adopt(await readHead(take, await this.#getVerifier()));
         this.#folder = url.match(/\/past\/([0-9a-f]{32}\/)head$/)?.[1] ?? "";
       });
-      this.#failures = this.#refusals = 0;
+      [this.#failures, this.#refusals, this.#sleptMs] = [0, 0, sleptMs()];
     } catch (error) {
       ++this.#failures;
       if (error instanceof Refusal && error.status === 403) ++this.#refusals;
@@ -101,7 +114,7 @@ export class Archive {
     const live = this.#live();
     if (head.event && (isOfAnotherEvent(head, live) || live.id > head.last + MOST_SEGMENTS_BEHIND)) throw new Forgery("head");
     if (head.to_ms < this.head.to_ms) return;
-    this.#offsetMs = Math.max(head.event === this.head.event ? this.#offsetMs : -Infinity, head.to_ms - uptime());
+    this.#offsetMs = Math.max(head.event === this.head.event ? this.#offsetMs : -Infinity, head.to_ms - performance.now());
     this.head = head;
   }
 }

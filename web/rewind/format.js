@@ -12,7 +12,7 @@ import { hex, join } from "../player/bytes.js";
  * @typedef {(count: number) => Promise<Uint8Array<ArrayBuffer>>} Take Gives a file's next bytes.
  */
 
-const SLOT_MS = 2000;
+export const SLOT_MS = 2000;
 const SIGNATURE_BYTES = 64;
 const MOST_INDEX_BYTES = 4 << 20;
 const SLICE = { fieldBytes: 13, entryBytes: 49 };

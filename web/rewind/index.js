@@ -8,7 +8,7 @@ import { RungGauge } from "./rung_gauge.js";
 import { Timeline } from "./timeline.js";
 
 /**
- * @typedef {{state: string, reason?: string, past?: string, rung?: string, rungs?: import("./format.js").Rung[]}} Status
+ * @typedef {{state: string, reason?: string, past?: string, hasEnded?: boolean, rung?: string, rungs?: import("./format.js").Rung[]}} Status
  * @typedef {object} Player As in player/player.js.
  * @property {{paused: boolean, quality: string, set(changes: {paused: boolean}): void}} controls
  * @property {import("./rung_gauge.js").Wish} wish
@@ -16,7 +16,7 @@ import { Timeline } from "./timeline.js";
  * @property {number} unshownMs
  * @property {number} liveId
  * @property {(open: (() => ReadableStream) | null) => void} playPast
- * @typedef {{player: Player, rung: string, event: {edges?: string[], rewind?: {edges?: string[]}}, refresh(): void}} Screen As in screen.js.
+ * @typedef {{player: Player, state: string, rung: string, event: {interrupted?: boolean, edges?: string[], rewind?: {edges?: string[]}}, refresh(): void}} Screen As in screen.js.
  */
 
 const TICK_MS = 100;
@@ -36,6 +36,7 @@ export class Rewind {
   #playback = null;
   #liveState = "joining";
   #liveStateAt = 0; // When that last changed.
+  #hasEnded = false; // The event that the archive is of. The next has not played yet.
   #quality = "auto"; // For which the playback was begun.
   #leftLiveAt = 0;
   #unpausedAt = uptime();
@@ -56,7 +57,7 @@ export class Rewind {
       return [...edges.slice(luck * edges.length), ...edges, ...linkedSites, ...(screen.event.edges ?? [])];
     };
     this.#archive = new Archive(link, sites, () => ({ id: screen.player.liveId, isPlaying: !this.#playback && this.#liveState === "live" && screen.player.showing }));
-    this.#timeline = new Timeline(element, (ms) => this.#seek(ms));
+    this.#timeline = new Timeline(element, (ms, stepsBack) => this.#seek(ms, stepsBack));
     let { event } = this.#archive.head;
     setInterval(() => {
       if (event !== (event = this.#archive.head.event) && this.#playback) this.#seek(Infinity);
@@ -69,25 +70,36 @@ export class Rewind {
     return this.#playback ? uptime() - this.#leftLiveAt : 0;
   }
 
+  /** While the player shows the past. */
+  get arrivals() {
+    return this.#playback?.arrivals;
+  }
+
+  get isOffered() {
+    return this.#mode !== "hidden";
+  }
+
   /** For <mixcast-player>, in whole seconds since the event began. */
   get times() {
     const { head, range } = this.#archive;
     const [seekableFrom, currentTime, duration] = [range.fromMs, this.#playback?.positionMs ?? range.toMs, range.toMs].map((ms) => Math.floor((ms - head.began_ms) / 1000));
-    return this.#mode === "hidden" ? {} : { seekableFrom, currentTime, duration };
+    return this.isOffered ? { seekableFrom, currentTime, duration, isPast: this.#playback !== null } : {};
   }
 
   /** @param {number} seconds Since the event began. */
   seekTo(seconds) {
-    if (this.#mode !== "hidden") this.#seek(this.#archive.head.began_ms + 1000 * seconds);
+    this.#seek(this.#archive.head.began_ms + 1000 * seconds);
   }
 
   /** @type {(live: Status) => Status} What the screen shows in place of the viewer's status. */
   statusFor(live) {
     if (live.state !== this.#liveState) [this.#liveState, this.#liveStateAt] = [live.state, uptime()];
-    const { head, isRefused } = this.#archive;
+    if (["live", "ended"].includes(live.state)) this.#hasEnded = live.state === "ended";
+    const { head, isRefused, isOutOfReach } = this.#archive;
     if (isRefused && live.state === "ended") return { state: "refused", reason: NO_ENTRY };
     if (!this.#playback) return live;
-    return { state: "live", past: this.#mode, ...(head.rungs.length > 1 && { rungs: head.rungs, rung: this.#playback.rung }) };
+    if (this.#playback.hasRunOut && (isOutOfReach || this.#isBreak)) return { state: head.ended ? "unreachable" : "interrupted" };
+    return { state: "live", past: this.#mode, hasEnded: this.#hasEnded || head.ended, ...(head.rungs.length > 1 && { rungs: head.rungs, rung: this.#playback.rung }) };
   }
 
   /** @returns {import("./timeline.js").View["mode"]} */
@@ -96,7 +108,12 @@ export class Rewind {
     if (this.#playback) return ended ? "replay" : "rewound";
     if (!this.#archive.isOpen) return "hidden";
     if (this.#liveState === "ended") return ended ? "ended" : "hidden";
-    return this.#liveState === "refused" ? "hidden" : "live";
+    return this.#liveState === "refused" || this.#hasEnded || (ended && this.#liveState !== "live") ? "hidden" : "live";
+  }
+
+  // A page that has long shown the past has no viewer to tell.
+  get #isBreak() {
+    return !this.#archive.head.ended && (this.#liveState !== "live" || Boolean(this.#playback && this.#screen.event.interrupted));
   }
 
   get #heldMs() {
@@ -121,9 +138,11 @@ export class Rewind {
 
   #refreshHead() {
     const mode = this.#mode;
-    if (!this.#playback && (!["live", "ended"].includes(this.#liveState) || (mode === "live" && this.#element.classList.contains("idle")))) return;
+    const isInterrupted = this.#screen.state === "interrupted";
+    const isUnseen = mode === "live" && this.#element.classList.contains("idle") && !this.#archive.hasSlept;
+    if (!this.#playback && (isUnseen || !(isInterrupted || ["live", "ended"].includes(this.#liveState)))) return;
     const awaitsNews = (mode === "hidden" || (mode === "rewound" && this.#liveState === "ended")) && uptime() - this.#liveStateAt < REFRESH_MS.seldom;
-    this.#archive.refresh(awaitsNews ? REFRESH_MS.soon : this.#playback ? REFRESH_MS.playing : REFRESH_MS.seldom);
+    this.#archive.refresh(awaitsNews || this.#archive.hasSlept ? REFRESH_MS.soon : this.#playback || isInterrupted ? REFRESH_MS.playing : REFRESH_MS.seldom);
   }
 
   #show() {
@@ -139,10 +158,11 @@ export class Rewind {
   }
 
   /** @param {number} ms */
-  #seek(ms) {
+  #seek(ms, stepsBack = false) {
     const { head, range } = this.#archive;
-    const lastMs = head.ended || this.#liveState !== "live" ? head.to_ms : range.toMs - NEAR_LIVE_MS;
-    this.#play(ms > lastMs ? null : { ms: Math.max(ms, range.fromMs) });
+    const lastMs = head.ended || this.#isBreak ? head.to_ms : range.toMs - NEAR_LIVE_MS;
+    if (stepsBack && this.#isBreak) ms -= Math.max((this.#playback?.positionMs ?? range.toMs) - lastMs, 0);
+    this.#play(ms > lastMs ? null : { ms: Math.max(ms, range.fromMs), stepsBack });
     this.#screen.player.controls.set({ paused: false });
     this.#screen.refresh();
     this.#show();

@@ -1,7 +1,7 @@
 // Follows the chain of slices from some moment on, and passes on each verified segment once.
 
 import { uptime } from "../time.js";
-import { slotAt } from "./format.js";
+import { SLOT_MS, slotAt } from "./format.js";
 import { Refusal, sleep } from "./servers.js";
 
 /**
@@ -10,6 +10,7 @@ import { Refusal, sleep } from "./servers.js";
  * @typedef {object} Start
  * @property {number} ms On the event's clock.
  * @property {(entry: import("./format.js").Entry) => boolean} [wasShown] For an exact start. Without it, a keyframe nearby will do.
+ * @property {boolean} [stepsBack] A break that `ms` lies in does not count, so the start is before it. Otherwise it is after it.
  * @typedef {object} Owner
  * @property {() => boolean} hasRoom
  * @property {() => import("./rung_gauge.js").Wish} wish
@@ -17,12 +18,15 @@ import { Refusal, sleep } from "./servers.js";
  */
 
 const POLL_MS = 100;
-const NEAR_SLOTS = 5; // A keyframe further back lies before a break in the event.
+export const NEAR_MS = 1000; // A keyframe so near to a seek's target will do.
+export const LONGEST_STILL_MS = 3000; // A longer one is a break in the event, and is skipped.
 const LEAST_SLICE_MS = 1000;
 
 export class Loader {
   /** Whether the event's last segment has come. */
   isDone = false;
+  /** The start's time, once that has been moved out of any break. */
+  startMs;
   #archive;
   #gauge;
   #owner;
@@ -42,7 +46,7 @@ export class Loader {
   constructor(archive, gauge, start, owner) {
     this.#archive = archive;
     this.#gauge = gauge;
-    this.#start = start;
+    [this.#start, this.startMs] = [start, start.ms];
     this.#owner = owner;
     this.#run(slotAt(Math.max(start.ms, archive.head.from_ms)));
   }
@@ -64,7 +68,7 @@ export class Loader {
       const rung = keepsRung || this.#passed.size > 0 ? this.#rung : this.#gauge.choose(rungs, this.#owner.wish());
       try {
         slot = await this.#archive.slice({ rung, slot: asked, signal }, (slice) => this.#read(slice, asked, rung));
-        keepsRung = slot === asked;
+        keepsRung = slot === asked && !this.#start;
       } catch (error) {
         if (error instanceof Refusal && error.status === 503) this.#gauge.note(rungs, rung, 1);
         if (!signal.aborted) this.#archive.refresh(LEAST_SLICE_MS); // The window or the secret folder may have moved on.
@@ -76,7 +80,8 @@ export class Loader {
   /** @type {(slice: Slice, slot: number, rung: string) => Promise<number>} Returns the slot to go on with. */
   async #read(slice, slot, rung) {
     const { entries } = slice;
-    if (this.#beginsEarlier(slice, slot)) return slice.previous;
+    const elsewhere = this.#beginsEarlier(slice) ? slice.previous : this.#leaveBreak(slice);
+    if (elsewhere) return elsewhere;
     if (this.#rung && rung !== this.#rung && entries[0]?.keyframe === false) return slot; // That is no switch point.
     this.#start = null;
     const began = uptime();
@@ -91,11 +96,24 @@ export class Loader {
     return slice.next;
   }
 
-  /** @type {(slice: Slice, slot: number) => boolean} */
-  #beginsEarlier({ previous, next, entries }, slot) {
+  /** @param {Slice} slice */
+  #beginsEarlier({ previous, entries }) {
     if (!this.#start || previous < slotAt(this.#archive.head.from_ms)) return false;
     const { wasShown } = this.#start;
-    if (wasShown) return !entries.some((entry) => entry.keyframe && wasShown(entry));
-    return !entries.some(({ keyframe }) => keyframe) && (next === 0 || slot - previous <= NEAR_SLOTS);
+    return !entries.some((entry) => entry.keyframe && (wasShown?.(entry) ?? entry.bornMs <= this.startMs + NEAR_MS));
+  }
+
+  /** @param {Slice} slice It has the keyframe before a seek's target. If that lies in a break, this returns the slot to go on with. */
+  #leaveBreak({ next, entries }) {
+    const before = entries.findLast(({ bornMs }) => bornMs <= this.startMs);
+    const after = entries.find(({ bornMs }) => bornMs > this.startMs);
+    const resumesMs = after?.bornMs ?? next * SLOT_MS;
+    if (!this.#start || this.#start.wasShown || !before || resumesMs - before.bornMs <= LONGEST_STILL_MS) return 0;
+    if (this.#start.stepsBack) {
+      this.startMs = before.bornMs - Math.max(resumesMs - this.startMs, NEAR_MS);
+      return slotAt(Math.max(this.startMs, this.#archive.head.from_ms));
+    }
+    this.#start = null;
+    return after ? 0 : next;
   }
 }

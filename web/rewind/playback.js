@@ -1,7 +1,7 @@
 // Plays the past from one moment on. It hands the player each segment at its own pace, as a viewer does live.
 
 import { uptime } from "../time.js";
-import { Loader } from "./loader.js";
+import { Loader, LONGEST_STILL_MS, NEAR_MS } from "./loader.js";
 import { AUDIO_RUNG } from "./rung_gauge.js";
 
 /**
@@ -12,15 +12,17 @@ import { AUDIO_RUNG } from "./rung_gauge.js";
 const TICK_MS = 10;
 const AHEAD_MS = 8000; // It covers a server's death, and an origin's.
 const BEHIND_MS = 2500; // What the player may hold at a pause.
-const LONGEST_STILL_MS = 3000; // A longer break in the event is skipped.
 const HEAD_START_MS = 300; // After a seek the player gets so much at once, since it needs a few pictures to show the first.
 const STALL = { afterMs: 400, refillMs: 1000 }; // One longer stall is better than many short ones.
+const HICCUP_MS = 2000; // As in story.js.
 
 export class Playback {
   /** On the event's clock. */
   positionMs;
   /** The name of the one that plays. */
   rung = "";
+  /** What the player has been given to show. */
+  arrivals = { segments: 0, keyframes: 0 };
   #loader;
   /** @type {Start | null} Until the first segment that is to be shown has come. */
   #start;
@@ -53,6 +55,11 @@ export class Playback {
   /** Whether it has played the event's last segment. */
   get isOver() {
     return this.#loader.isDone && !this.#paused && (this.#start !== null || this.#aheadMs === 0);
+  }
+
+  /** Whether it has been without video for longer than a spinner explains. */
+  get hasRunOut() {
+    return !this.#paused && this.#stalledMs > HICCUP_MS;
   }
 
   /** What the player reads. It begins at the last keyframe, and marks what has been shown, as player/gate.js does. */
@@ -98,9 +105,9 @@ export class Playback {
     const last = this.#segments.at(-1);
     if (!last && !segment.keyframe) return;
     this.#segments.push({ ...segment, bornMs: Math.max(segment.bornMs, last?.bornMs ?? 0) });
-    if (!this.#start || this.#start.wasShown?.(segment)) return;
+    if (!this.#start || (this.#start.wasShown?.(segment) ?? segment.bornMs < this.#loader.startMs - (segment.keyframe ? NEAR_MS : 0))) return;
     this.#moveTo(segment.bornMs - (this.#start.backMs ?? 0));
-    this.#start = null;
+    [this.#start, this.#stalledMs] = [null, 0];
     this.#advance();
   }
 
@@ -109,7 +116,7 @@ export class Playback {
     if (now < this.#advancedAt) return;
     const elapsedMs = Math.min(now - this.#advancedAt, LONGEST_STILL_MS / 2); // A hidden page is woken once a second.
     this.#advancedAt = now;
-    if (this.#start) return;
+    if (this.#start) return void (this.#stalledMs += elapsedMs);
     const neededMs = this.#loader.isDone ? 0 : this.#stalledMs > STALL.afterMs ? STALL.refillMs : 1;
     this.#stalledMs = this.#aheadMs < neededMs ? this.#stalledMs + elapsedMs : 0;
     if (this.#stalledMs === 0) this.positionMs += Math.min(elapsedMs, this.#aheadMs);
@@ -131,8 +138,10 @@ export class Playback {
     if (!player) return;
     if (player.next < 0) [player.next, player.fromMs] = [this.#keyframeBefore(this.positionMs), this.positionMs - 2 * TICK_MS];
     for (; this.#segments[player.next]?.bornMs <= this.positionMs; ++player.next) {
-      const { media, bornMs, rung } = this.#segments[player.next];
+      const { media, bornMs, rung, keyframe } = this.#segments[player.next];
       [this.rung, this.#fedMs] = [rung, bornMs];
+      ++this.arrivals.segments;
+      if (keyframe) ++this.arrivals.keyframes;
       player.controller.enqueue(Object.assign(media.subarray(), { bornAt: now, repeated: bornMs < player.fromMs, audioOnly: rung === AUDIO_RUNG }));
     }
   }

@@ -20,7 +20,7 @@ const BAR = `
   <div id="bar" class="past"><input type="range" id="timeline" aria-label="Timeline" step="any"><output id="aim" hidden></output></div>
   <span id="position" class="past"></span><button id="go-live" class="past"></button>`;
 const STYLE = `
-  [data-past="hidden"] .past, [data-past="ended"] .past, [data-past="replay"] #go-live, [data-past="live"] #not-live, .screen:not([data-past="ended"]) #replay { display: none; }
+  [data-past="hidden"] .past, [data-past="ended"] .past, [data-past="replay"] #go-live, [data-past="live"] #not-live, [data-state="interrupted"] #not-live, .screen:not([data-past="ended"]) #replay { display: none; }
   #bar { position: absolute; inset: 18px calc(1cqw + 10px) auto; }
   #timeline { display: block; width: 100%; height: 28px; margin: 0; appearance: none; cursor: pointer; touch-action: none;
     background: linear-gradient(90deg, var(--played) var(--share), #fff5 0) center / 100% 4px no-repeat; }
@@ -74,7 +74,7 @@ export class Timeline {
 
   /**
    * @param {HTMLElement} screen It has the player's controls.
-   * @param {(ms: number) => void} onSeek Infinity stands for live.
+   * @param {(ms: number, stepsBack: boolean) => void} onSeek Infinity stands for live.
    */
   constructor(screen, onSeek) {
     this.#screen = screen;
@@ -117,7 +117,7 @@ export class Timeline {
     slider.onchange = slider.onpointerup = () => void (this.#aimMs !== null && this.#seek(this.#aimMs));
     slider.onpointermove = ({ offsetX, buttons }) => buttons || this.#showAim(this.#view.fromMs + ((this.#view.toMs - this.#view.fromMs) * (offsetX - 7)) / (slider.clientWidth - 14));
     slider.onpointerleave = () => (part("aim").hidden = true);
-    part("back").onclick = () => this.#seek(this.#view.positionMs - STEP_MS);
+    part("back").onclick = () => this.#seek(this.#view.positionMs - STEP_MS, true);
     part("forward").onclick = () => this.#seek(this.#view.positionMs + STEP_MS);
     part("go-live").onclick = () => this.#seek(Infinity);
     part("replay").onclick = () => this.#seek(this.#view.fromMs);
@@ -135,9 +135,9 @@ export class Timeline {
     if (aimMs === undefined) return;
     event.preventDefault();
     clearTimeout(this.#keyTimer);
-    if (!event.repeat) return this.#seek(aimMs);
+    if (!event.repeat) return this.#seek(aimMs, aimMs === back);
     this.#aimAt(aimMs);
-    this.#keyTimer = setTimeout(() => this.#seek(aimMs), KEY_REST_MS);
+    this.#keyTimer = setTimeout(() => this.#seek(aimMs, aimMs === back), KEY_REST_MS);
   }
 
   /** @param {number} ms */
@@ -157,9 +157,9 @@ export class Timeline {
   }
 
   /** @param {number} ms */
-  #seek(ms) {
+  #seek(ms, stepsBack = false) {
     this.#aimMs = null;
     part("aim").hidden = true;
-    this.#onSeek(ms);
+    this.#onSeek(ms, stepsBack);
   }
 }

@@ -66,6 +66,11 @@ export class EdgeStream {
     return reasons.every(Boolean) ? reasons : null;
   }
 
+  /** Whether an edge has refused the ticket, and none is heard. One's word counts for all. */
+  get refusesTicket() {
+    return !this.connection && [...this.#edges.values()].some(({ reason }) => reason === "ticket");
+  }
+
   /** A stream that is given these has room for as many new ones. */
   get sites() {
     return [...this.#edges.keys()].slice(0, MOST_EDGES / 2);

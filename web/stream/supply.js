@@ -17,6 +17,8 @@ const PROVEN_MS = 1000; // For which the mesh has played before the edge is let 
 const CUT_OFF_MS = 500; // Neighbors speak several times a second, with or without video.
 // A viewer that hears its neighbors is probably only waiting for the encoder, like everybody. They must not all ask at once.
 const PATIENCE_MS = { least: 1000, spread: 4000 };
+// A mesh that plays, but breaks off so often, gets the stream beside it for a while. That while doubles.
+const LOSS = { breaks: 3, withinMs: 20_000, streamMs: 30_000, mostStreamMs: 240_000 };
 const NO_MESH_MS = 4000; // After which a mesh that has reached nobody is taken to be blocked.
 // The viewer's two files share the downlink with the stream, which spoils its measurement until a while after them.
 const LOADING = { afterMs: 500, mostMs: 8000 };
@@ -65,6 +67,7 @@ export class Supply {
   #lineSufficedAt = uptime();
   #meshCarriedAt = -Infinity;
   #streamedAt = -Infinity;
+  #loss = { /** @type {number[]} */ breaksAt: [], until: -Infinity, nextMs: LOSS.streamMs };
   #doubt = { since: Infinity, patienceMs: REMEASURE_MS };
   #meshRest = { until: -Infinity, nextMs: OVERLOAD.restMs };
 
@@ -197,7 +200,7 @@ export class Supply {
     this.#splicer.tick();
     if (this.#eventHasEdges) this.#reviewLine(now, mesh);
     this.#noteHeard(now - (mesh.unheardMs ?? Infinity));
-    const fails = this.#isCutOff(mesh) || this.#splicer.wasFrozen || mesh.isStuck;
+    const fails = this.#isCutOff(mesh) || this.#splicer.wasFrozen || mesh.isStuck || now < this.#loss.until;
     if (this.#splicer.playing) this.#firstPictureAt = Math.min(this.#firstPictureAt, now);
     if (mesh.state === "live") this.#meshLiveAt = now;
     if (mesh.state !== "live" || mesh.playsStreamed || fails) this.#meshDownAt = now;
@@ -248,6 +251,14 @@ export class Supply {
     if (now - doubt.since < doubt.patienceMs) return;
     doubt.patienceMs *= 2;
     this.#stream.reconnect();
+  }
+
+  /** @param {number} now */
+  #noteMeshResumes(now) {
+    const { breaksAt, until, nextMs } = this.#loss;
+    this.#loss.breaksAt = [...breaksAt.filter((at) => now - at < LOSS.withinMs), now];
+    if (this.#loss.breaksAt.length < LOSS.breaks || now < until) return;
+    this.#loss = { breaksAt: [], until: now + nextMs, nextMs: Math.min(2 * nextMs, LOSS.mostStreamMs) };
   }
 
   /** @param {boolean} keyframe */
@@ -321,9 +332,10 @@ export class Supply {
     if (splicer.ended) return { state: "ended" };
     if (mesh.state === "refused" || (mesh.state === "ended" && !splicer.holdsMore)) return mesh;
     if (splicer.playing && !splicer.following) return { ...mesh, state: "live", delay_ms: splicer.delayMs, fromEdge: mesh.state !== "live" };
+    const isAdmitted = mesh.connected && (mesh.neighbors || this.#firstPictureAt < Infinity);
+    if (this.#stream.refusesTicket && !isAdmitted) return { state: "refused", reason: this.#hasTicket ? BAD_TICKET : NO_TICKET };
     if (mesh.connected || mesh.state === "link") return mesh;
     const reasons = this.#stream.refusals ?? [];
-    if (reasons.includes("ticket")) return { state: "refused", reason: this.#hasTicket ? BAD_TICKET : NO_TICKET };
     if (this.isServed || reasons.includes("waiting")) return { state: this.hasNoHeadStart ? "retrying" : "joining", reason: "no video yet" };
     return { ...mesh, edgesAreFull: reasons.includes("full") };
   }
@@ -334,6 +346,7 @@ export class Supply {
     let offset = Infinity; // From the viewer's clock to ours, by the quickest segment.
     for (let media, follows; (media = (await reader.read()).value) && this.#turn === turn; follows = Number(media.id)) {
       this.#noteArrival(media.keyframe);
+      if (follows === undefined && this.#hasHandedOver && !peer.status.lineIsFull) this.#noteMeshResumes(uptime());
       offset = Math.min(offset, uptime() - media.sentMs);
       this.#splicer.fromMesh({ id: Number(media.id), keyframe: media.keyframe, rung: media.rung ?? 0, audioOnly: media.audioOnly, bornAt: media.sentMs + offset - media.ageMs, media }, follows);
     }

@@ -47,8 +47,7 @@ struct PlayerSite::Choice {
   }
 };
 
-Result<PlayerSite> PlayerSite::open(const Address& address, const ViewerConfig& config,
-                                    std::string title) {
+Result<PlayerSite> PlayerSite::open(const Address& address, const ViewerConfig& config, std::string title) {
   const auto showing = std::make_shared<Showing>(config.max_upload);
   const auto choice = std::make_shared<Choice>();
   choice->name = config.rung.name;

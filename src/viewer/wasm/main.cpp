@@ -268,7 +268,8 @@ TO_WORKER(openVideo) void open_video(int id) { peer->open_video(id); }
 TO_WORKER(limitUpload) void limit_upload(int kbps) { peer->limit_upload(limit_of(kbps)); }
 // The input is the rung's name, or empty.
 TO_WORKER(wishFor) void wish_for(std::size_t size, int max_height, bool hidden) {
-  peer->wish_for({.name = std::string{input_text(size)}, .max_height = max_height, .hidden = hidden, .gives_way = true});
+  peer->wish_for(
+      {.name = std::string{input_text(size)}, .max_height = max_height, .hidden = hidden, .gives_way = true});
 }
 TO_WORKER(stop) void stop() { peer->stop(); }
 // Milliseconds until the next turn, or -1 for none.
