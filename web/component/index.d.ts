@@ -84,7 +84,7 @@ export class MixcastPlayer extends HTMLElement {
   muted: boolean;
   /** From 0 to 1. */
   volume: number;
-  /** One of `qualities`. */
+  /** One of `qualities`. It reads "auto" while the event lacks the one that was set. */
   quality: string;
   /** "auto" and the names of the event's rungs, highest first. Empty if it has one quality. */
   readonly qualities: string[];
@@ -94,7 +94,7 @@ export class MixcastPlayer extends HTMLElement {
   language: string;
   /** Codes of ISO 639-2, such as "eng"; a second track in one language is "eng-2". Empty unless there are several. */
   readonly languages: string[];
-  /** One of `captionChannels`. */
+  /** One of `captionChannels`. It reads "off" until the one that was set has carried text. */
   captions: string;
   /** "off", and those of "CC1" to "CC4" that have carried text. Empty before any has. */
   readonly captionChannels: string[];
@@ -103,7 +103,7 @@ export class MixcastPlayer extends HTMLElement {
   readonly eventTitle: string;
   /** Null if the page's site does not count them. */
   readonly viewers: number | null;
-  /** Whole seconds since the event began. Set it to seek, or to Infinity for live. All three are null until rewind is on offer. */
+  /** Whole seconds since the event began. Set it to seek, or to Infinity for live. All three are null until rewind is on offer, and a seek waits for that. */
   currentTime: number | null;
   readonly seekableFrom: number | null;
   /** The time of live, or of the event's end. */
