@@ -12,7 +12,7 @@ const story = (name, tell) =>
     Show.of(async (show) => {
       await prepareLadder(show);
       await show.broadcast("--input", `udp://${show.origin}:5000`, "--no-port-mapping", "--upload-kbps", 50_000, "--rewind-s", 600, ...RUNG_FLAGS);
-      await tell(show, sendLadder(show));
+      await tell(show, sendLadder(show, [show.origin]));
     }));
 
 const hasChosen = (page, quality) => until(`the menu has ${quality}`, async () => (await page.inputValue("#quality")) === quality);

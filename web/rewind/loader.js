@@ -25,7 +25,7 @@ const LEAST_SLICE_MS = 1000;
 export class Loader {
   /** Whether the event's last segment has come. */
   isDone = false;
-  /** The start's time, once that has been moved out of any break. */
+  /** @type {number} The start's time, once that has been moved out of any break. */
   startMs;
   #archive;
   #gauge;

@@ -67,7 +67,8 @@ export class Supply {
   #lineSufficedAt = uptime();
   #meshCarriedAt = -Infinity;
   #streamedAt = -Infinity;
-  #loss = { /** @type {number[]} */ breaksAt: [], until: -Infinity, nextMs: LOSS.streamMs };
+  /** @type {{breaksAt: number[], until: number, nextMs: number}} */
+  #loss = { breaksAt: [], until: -Infinity, nextMs: LOSS.streamMs };
   #doubt = { since: Infinity, patienceMs: REMEASURE_MS };
   #meshRest = { until: -Infinity, nextMs: OVERLOAD.restMs };
 
