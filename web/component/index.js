@@ -42,6 +42,7 @@ export class MixcastPlayer extends (globalThis.HTMLElement ?? Object) {
   #report = UNKNOWN;
   #wishes = {}; // What was asked before the page could hear it. Null once it can.
   #link = null;
+  #place; // The `currentTime` at which a new frame of the same event is to go on.
   #borrowed; // What the frame has taken out of storage until it goes.
   #retry;
 
@@ -68,7 +69,7 @@ export class MixcastPlayer extends (globalThis.HTMLElement ?? Object) {
   get captions() { return this.#report.captions; }
   set captions(captions) { this.#ask({ captions }); }
   get currentTime() { return this.#report.currentTime; }
-  set currentTime(currentTime) { this.#ask({ currentTime }); }
+  set currentTime(currentTime) { this.#ask({ currentTime: (this.#place = currentTime) }); }
   get seekableFrom() { return this.#report.seekableFrom; }
   get duration() { return this.#report.duration; }
   get rung() { return this.#report.rung; }
@@ -98,7 +99,7 @@ export class MixcastPlayer extends (globalThis.HTMLElement ?? Object) {
     removeEventListener("message", this.#hear);
     removeEventListener("pagehide", this.#giveBack);
     this.#giveBack();
-    this.#link = undefined; // A frame that is moved loads again, and has forgotten what it was asked.
+    this.#link = this.#place = undefined; // A frame that is moved loads again, and has forgotten what it was asked.
     this.#load();
   }
 
@@ -114,10 +115,10 @@ export class MixcastPlayer extends (globalThis.HTMLElement ?? Object) {
     if (link && this.#link === link) return;
     this.#giveBack();
     const isSameEvent = link && this.#link && withTicket(link, "-") === withTicket(this.#link, "-");
-    const { paused, muted, volume, quality, language, captions, wishes, isPast, currentTime } = this.#report;
+    const { paused, muted, volume, quality, language, captions, wishes } = this.#report;
     const kept = { paused, muted, volume, quality, language, captions };
-    if (this.#link && !isSameEvent) delete this.#wishes?.currentTime;
-    this.#wishes ??= { ...kept, ...wishes, ...(isSameEvent && isPast && { currentTime }) };
+    if (this.#link && !isSameEvent) this.#place = undefined;
+    this.#wishes = { ...(this.#wishes ?? { ...kept, ...wishes }), currentTime: this.#place };
     this.#link = link;
     this.#openFrame();
     this.#take({ ...UNKNOWN, state: this.src && !isWebLink ? "link" : "joining", ...kept });
@@ -162,6 +163,8 @@ export class MixcastPlayer extends (globalThis.HTMLElement ?? Object) {
     const wishes = this.#wishes;
     this.#wishes = null;
     if (wishes) this.#ask(wishes);
+    const { isPast, currentTime } = data.mixcast;
+    if (isPast !== undefined) this.#place = isPast ? currentTime : undefined;
     this.#take({ ...UNKNOWN, ...data.mixcast });
   };
 
