@@ -11,6 +11,7 @@ import { loadRewind } from "./rewind/on_demand.js";
 import { Screen } from "./screen.js";
 import { storage } from "./storage.js";
 import { Supply } from "./stream/supply.js";
+import { viewerCode } from "./viewer_code.js";
 import { Watchdog } from "./watchdog.js";
 
 const FRESH_ANSWER_MS = 4000; // An answer of the site's that comes sooner after the end may be from before it.
@@ -204,6 +205,7 @@ function steer() {
     peer.leave();
     peer = meshStatus = null;
   }
+  if (supply.shunsMesh) viewerCode.trickle(supply.hasSlack);
   if (!peer && canRun() && performance.now() - brokeAt > RETRY_MS && (screen.player.showing || supply.hasNoHeadStart) && !supply.needsDownlink) joinMesh();
   supply.wish = screen.player.wish;
   peer?.wishFor(supply.viewersWish);

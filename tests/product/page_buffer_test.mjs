@@ -1,9 +1,12 @@
 // How the page keeps its buffer in an event with edges, on virtual time.
 import assert from "node:assert/strict";
+import { resolveObjectURL } from "node:buffer";
+import { readFileSync } from "node:fs";
+import { basename } from "node:path";
 import { test } from "node:test";
 
-import { Peer } from "../../web/peer.js";
 import { Supply } from "../../web/stream/supply.js";
+import { ViewerCode } from "../../web/viewer_code.js";
 import { LadderEdge, versionOf } from "./ladder_world.mjs";
 import { clock, FRAME_MS, json, World } from "./stream_world.mjs";
 
@@ -196,11 +199,26 @@ story("a page that has let its viewer go wants another before its buffer is empt
   assert.deepEqual([world.supply.needsDownlink, world.supply.trackers, world.status.state], [false, [], "live"]);
 });
 
-test("a viewer that leaves does not stop the download of its code, which the next one needs", async (context) => {
-  const fetch = context.mock.method(globalThis, "fetch", (_, { signal } = {}) => new Promise((_, reject) => signal?.addEventListener("abort", reject)));
-  const link = { trackers: ["192.0.2.1:7700"] };
-  new Peer(link, { linkSecret: [] }).leave();
-  await new Promise(setImmediate);
-  new Peer(link, { linkSecret: [] }).leave();
-  assert.equal(fetch.mock.callCount(), 2);
+story("on a narrow line the viewer's code comes in parts while there is slack, and outlasts its site", async (world) => {
+  const fileAt = (url) => readFileSync(`${process.env.MIXCAST_BUILD}/watch-page/${basename(String(url))}`);
+  const asked = [];
+  globalThis.fetch = (url, { signal }) =>
+    new Promise((resolve, reject) => {
+      asked.push(fileAt(url).length);
+      signal?.addEventListener("abort", reject);
+      setTimeout(() => resolve(new Response(fileAt(url))), asked.at(-1) / 300);
+    });
+  const code = new ViewerCode();
+  let hasSlack = false;
+  code.load();
+  setInterval(() => code.trickle(hasSlack), 100);
+  await world.run(5000);
+  assert.equal(asked.splice(0).length, 2);
+  hasSlack = true;
+  await world.run(20_000);
+  assert.ok(Math.max(...asked) < 100_000, "the files have outgrown their number of parts");
+  globalThis.fetch = () => Promise.reject(new TypeError("refused"));
+  const { script, module } = code.load();
+  assert.ok((await module) instanceof WebAssembly.Module);
+  assert.equal(await resolveObjectURL(await script).text(), String(fileAt("worker.js")));
 });

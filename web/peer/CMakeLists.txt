@@ -40,6 +40,12 @@ add_custom_command(OUTPUT worker.js DEPENDS ${scripts}
           --format=esm --charset=utf8 --log-level=warning --outfile=worker.js)
 add_custom_target(worker ALL DEPENDS worker.js)
 
+# Both again in parts, for narrow downlinks (../viewer_code.js).
+add_custom_command(OUTPUT part-00-viewer.wasm DEPENDS viewer.wasm worker ${PROJECT_BINARY_DIR}/worker.js
+  COMMAND split -d -n 8 --additional-suffix=-worker.js worker.js part-
+  COMMAND split -d -n 16 --additional-suffix=-viewer.wasm viewer.wasm part-)
+add_custom_target(parts ALL DEPENDS part-00-viewer.wasm)
+
 # The page as one file. One by one, its modules take a joiner six round trips.
 set(bundle NODE_PATH=node_modules node_modules/.bin/esbuild --bundle --minify --format=esm --charset=utf8 --log-level=warning)
 file(GLOB parts CONFIGURE_DEPENDS ../*.js ../*.css ../*.svg ../index.html ../player/* ../rewind/* ../stream/*)

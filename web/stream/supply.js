@@ -126,6 +126,11 @@ export class Supply {
     return !this.#peer && uptime() < this.#meshRest.until && !this.isRefused;
   }
 
+  /** Whether a small download would not stop the picture. */
+  get hasSlack() {
+    return this.#splicer.bufferMs >= HEAD_START.bufferMs && this.#stream.connection?.downlink.kbps(uptime()) === null;
+  }
+
   get viewersWish() {
     return this.#entryHeight && !this.#hasHandedOver ? { ...this.#choice.wish, maxHeight: this.#entryHeight } : this.#choice.wish;
   }
@@ -138,7 +143,7 @@ export class Supply {
   /** Whether that is because servers are down or out of reach, and none is merely full. */
   get isOutage() {
     const reasons = this.#stream.refusals ?? [];
-    return !reasons.includes("full") && reasons.some((reason) => reason !== "absent");
+    return !reasons.includes("full") && reasons.some((reason) => reason !== "absent" && reason !== "forged");
   }
 
   /** Whether an edge has given this page a stream. */

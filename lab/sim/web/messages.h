@@ -22,6 +22,9 @@ inline constexpr std::string_view kPagePath = "/";
 inline constexpr std::string_view kCodePath = "/viewer.wasm";
 inline constexpr std::size_t kPageBytes = 32'000;
 inline constexpr std::size_t kCodeBytes = 560'000;
+// Those two in parts.
+inline constexpr std::string_view kPartPath = "/part-00-viewer.wasm";
+inline constexpr std::size_t kCodeParts = 24;
 
 inline Bytes message(Message type, ByteView rest = {}) {
   Bytes bytes(1 + rest.size(), static_cast<std::uint8_t>(type));

@@ -105,9 +105,10 @@ void Server::answer(const Key& key, ByteView request) {
 }
 
 void Server::respond(const Key& key, const std::string& target) {
-  if (target == kPagePath || target == kCodePath) {
+  if (target == kPagePath || target == kCodePath || target == kPartPath) {
+    const std::size_t code_bytes = target == kPartPath ? kCodeBytes / kCodeParts : kCodeBytes;
     send(key, numbered(Message::kHead, 200), kHeadBytes);
-    return send(key, message(Message::kEnd), target == kPagePath ? kPageBytes : kCodeBytes);
+    return send(key, message(Message::kEnd), target == kPagePath ? kPageBytes : code_bytes);
   }
   const std::size_t mark = target.find('?');
   const http::Response response = handler_(
