@@ -8,4 +8,4 @@
 
 **Fix.** The page and `mixcast watch` choose automatically while only other rungs have video, and return to the pick afterward. A 404 for a named rung makes the page forget the ladder. The controls stay in a break if a quality is picked. `view --rung` and relays keep to their rung, since programs read their output.
 
-**Test.** `product.page_recovery`, `Choosing.APickedRungGivesWay…`.
+**Test.** `product.page_recovery`, `RungPick.*`.

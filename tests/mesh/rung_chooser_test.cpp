@@ -47,19 +47,6 @@ TEST_F(Choosing, AHiddenViewerTakesOnlyAudioUnlessItUploads) {
   EXPECT_FALSE(after(0s).at_once) << "the audio must go on until the picture is there";
 }
 
-TEST_F(Choosing, APickedRungGivesWayWhileOnlyOthersHaveVideo) {
-  chooser.set_wish({.name = "480p", .gives_way = true});
-  facts.watched = after(1s).rung;
-  EXPECT_EQ(facts.watched, 3);
-  level.rungs[2].live = false;
-  facts.watched = after(0s).rung;
-  EXPECT_EQ(facts.watched, 2);
-  level.rungs[2].live = true;
-  EXPECT_EQ(after(0s).rung, 3);
-  for (auto& rung : level.rungs) rung.live = false;
-  EXPECT_EQ(after(0s).rung, 3);
-}
-
 TEST_F(Choosing, ADipOfTheUplinksEstimateCostsNoRung) {
   facts.watched = 1;
   facts.uplink = Rate::kbps(8000);

@@ -18,9 +18,8 @@ class HeldSegment;
 // Which rung of a ladder the person wants.
 struct RungWish {
   std::string name;  // It keeps to this one, and is shed rather than moved. Empty: the best that it can have.
-  int max_height = 0;      // Of its screen. 0: no limit.
-  bool hidden = false;     // Nobody sees the picture. If it uploads nothing, it then takes only the audio.
-  bool gives_way = false;  // While only other rungs than the named one have video, it plays one of those.
+  int max_height = 0;   // Of its screen. 0: no limit.
+  bool hidden = false;  // Nobody sees the picture. If it uploads nothing, it then takes only the audio.
 };
 
 struct ViewerConfig {

@@ -4,6 +4,7 @@
 #include "protocol/cdn/client.h"
 #include "protocol/mesh/viewer.h"
 #include "protocol/webrtc/switchboard.h"
+#include "viewer/player/rung_pick.h"
 #include "viewer/player/showing.h"
 #include "viewer/wasm/edge_watch.h"
 #include "viewer/wasm/stream_backing.h"
@@ -104,7 +105,7 @@ class Peer {
     viewer_.limit_upload(most);
     showing_.set_max_upload(most);
   }
-  void wish_for(RungWish wish) { viewer_.wish_for(std::move(wish)); }
+  void wish_for(RungWish wish) { pick_.set(std::move(wish)); }
   void open_video(int id) {
     showing_.feed().add_page(read_clock(), video_ = std::make_shared<WorkerStream>(id));
   }
@@ -127,6 +128,7 @@ class Peer {
   // Returns how long it can wait for the next turn, or nothing once the viewer has finished.
   std::optional<Duration> turn() {
     const Instant now = read_clock();
+    if (auto wish = pick_.poll(viewer_.trackers().level())) viewer_.wish_for(std::move(*wish));
     if (now >= viewer_.next_wakeup()) viewer_.handle_wakeup(now);
     net_ ? fetch(now) : viewer_.set_backing(stream_.backing(now));
     transmit(now);
@@ -191,6 +193,7 @@ class Peer {
   }
 
   Viewer viewer_;
+  RungPick pick_;
   EdgeWatch edge_;
   StreamBacking stream_{viewer_};
   std::optional<safety::Client> net_;
@@ -268,8 +271,7 @@ TO_WORKER(openVideo) void open_video(int id) { peer->open_video(id); }
 TO_WORKER(limitUpload) void limit_upload(int kbps) { peer->limit_upload(limit_of(kbps)); }
 // The input is the rung's name, or empty.
 TO_WORKER(wishFor) void wish_for(std::size_t size, int max_height, bool hidden) {
-  peer->wish_for(
-      {.name = std::string{input_text(size)}, .max_height = max_height, .hidden = hidden, .gives_way = true});
+  peer->wish_for({.name = std::string{input_text(size)}, .max_height = max_height, .hidden = hidden});
 }
 TO_WORKER(stop) void stop() { peer->stop(); }
 // Milliseconds until the next turn, or -1 for none.

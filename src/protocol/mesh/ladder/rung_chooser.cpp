@@ -173,11 +173,7 @@ bool RungChooser::carries_both(Rate downlink, Rate one, Rate other) {
 
 std::optional<Rung> RungChooser::wished(const Facts& facts) const {
   const auto audio = find_rung(facts.level.ladder, kAudioRungName);
-  if (audio && wish_.hidden && facts.uplink == Rate{}) return audio;
-  const auto named = find_rung(facts.level.ladder, wish_.name);
-  const bool has_stopped =
-      named && named != audio && !facts.level[*named].live && facts.level.below(kWholeStream);
-  return has_stopped && wish_.gives_way ? std::nullopt : named;
+  return audio && wish_.hidden && facts.uplink == Rate{} ? audio : find_rung(facts.level.ladder, wish_.name);
 }
 
 Rung RungChooser::for_screen(const Facts& facts) const {
