@@ -190,7 +190,7 @@ function followHls() {
 
 // The browser is to blame only if a server is there, and has no stream for it.
 function statusWithoutMesh() {
-  if (supply.isOutage) return { state: "retrying", reason: "no tracker or server answers" };
+  if (supply.isOutage && (hasConnected || !screen.event.open)) return { state: "retrying", reason: "no tracker or server answers" };
   return { state: supply.isRefused ? "unsupported" : "joining" };
 }
 

@@ -66,9 +66,9 @@ export class Cues {
     this.#refresh = requestAnimationFrame(() => this.advance());
   }
 
-  /** @param {number} shown When timestamps go back, a cue that came at a later one belongs to another timeline, or will come again. */
+  /** @param {number} shown When timestamps go back without a seek, a cue that came at a later one belongs to another timeline. */
   #follow(shown) {
-    const goesBack = ahead(shown, this.#lastShown) < -LONGEST_STEP_BACK_MS;
+    const goesBack = !this.#isSeeking && ahead(shown, this.#lastShown) < -LONGEST_STEP_BACK_MS;
     this.#waiting = this.#waiting.filter(({ readPts, hasWaited }) => !(goesBack && hasWaited && ahead(readPts, shown) > 0));
     for (const cue of this.#waiting) cue.hasWaited = true;
     this.#lastShown = shown;
