@@ -58,6 +58,30 @@ TEST_F(Looping, WhatCameDuringAPauseIsReadBeforeATimerFires) {
   EXPECT_EQ(node.received_at_wakeup, 50);
 }
 
+// Its first two datagrams are composed in one turn, with a pause of the process between them.
+class PausedNode final : public CountingNode {
+ public:
+  explicit PausedNode(const Address& to) : to_(to) {}
+
+  std::optional<Transmit> poll_transmit(Instant /*now*/, ByteSpan /*buffer*/) override {
+    if (++polls_ == 2) std::this_thread::sleep_for(1200ms);
+    return polls_ == 3 || polls_ > 4 ? std::nullopt : std::optional{Transmit{.to = to_, .size = polls_}};
+  }
+
+ private:
+  Address to_;
+  std::size_t polls_ = 0;
+};
+
+TEST_F(Looping, WhatWasComposedBeforeAPauseIsNotSentAfterIt) {
+  PausedNode paused{socket.local_address()};
+  Loop sender{peer, paused};
+  for (int turn = 0; turn < 3; ++turn) sender.turn(kLongAgo);
+  run_until_received(1);
+  EXPECT_EQ(node.received, 1);
+  EXPECT_EQ(node.last.bytes.size(), 4);
+}
+
 TEST_F(Looping, AFloodCannotStarveATimer) {
   node.wakeup = host_now();
   for (int i = 0; i < 20'000 && node.wakeup != kNever; ++i) {

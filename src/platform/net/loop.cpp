@@ -15,6 +15,9 @@ constexpr std::size_t kMaxSendsPerTurn = 16 * UdpSocket::kBatch;
 // A timer waits for the socket to be read empty, since the answer that it gives up on may be in there.
 // Under a flood that never happens.
 constexpr Duration kMaxWakeupHold = 10ms;
+// A process that is paused in the middle of a turn has composed datagrams for hosts that have since given it
+// up. Sent late, they would count on top of its new neighbors, and of theirs.
+constexpr Duration kLongestTurn = 1s;
 
 timespec time_until(Instant deadline) {
   const Instant now = host_now();
@@ -48,6 +51,11 @@ void Loop::transmit() {
   std::size_t count = 0;
   for (; count < kMaxSendsPerTurn; ++count) {
     const auto transmit = node_.poll_transmit(now, socket_.send_buffer());
+    if (host_now() - now > kLongestTurn) {
+      socket_.discard();
+      more_to_send_ = true;
+      return;
+    }
     if (!transmit) break;
     const auto source = socket_.source_for(transmit->to);
     sender_ ? sender_->queue(*transmit, socket_.send_buffer(), source)

@@ -39,6 +39,8 @@ class UdpSocket {
   // Which of our addresses the datagram in send_buffer() should leave from. Nothing leaves it to the kernel.
   [[nodiscard]] std::optional<Address> source_for(const Address& to) const;
   void queue(const Address& to, std::size_t size, const std::optional<Address>& source = {});
+  // Drops what is queued.
+  void discard() { queued_ = 0; }
   // What the kernel refuses is lost, as it might have been on the way.
   void flush();
   // How many those were, on all of this process's sockets.
