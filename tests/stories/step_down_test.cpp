@@ -6,16 +6,33 @@ namespace mixcast::lab {
 namespace {
 
 // One viewer at an edge, whose downlink falls.
-std::string narrowing(std::string_view client, Duration at, int kbps = 700) {
+std::string narrowing(std::string_view client, Duration at, int kbps = 700, int keyframe_interval_s = 1) {
   return fmt::format(R"(
-      stream.keyframe_interval_s = 1
+      stream.keyframe_interval_s = {}
       stream.rung = [{{name = "large", bitrate_kbps = 1600, height = 360}}, {{name = "medium", bitrate_kbps = 800, height = 240}},
                      {{name = "small", bitrate_kbps = 350, height = 144}}]
       origin.min_upload_kbps = 30000
       edges = {{count = 1, upload_kbps_per_viewer = 100000}}
       audience.class = [{{client = "{}", upload_kbps = [8000, 9000], queue_ms = 200, loss = 0}}]
       event = [{{at_s = {}, over_s = 0, action = "narrow", share = 1, to_kbps = {}, for_s = [30, 30]}}])",
-                     client, to_seconds(at), kbps);
+                     keyframe_interval_s, client, to_seconds(at), kbps);
+}
+
+// Promise 3 excuses the seconds after a fall, so this reads the viewer's own count.
+void expect_step_down_without_skip(const std::string& toml, Duration duration) {
+  const int viewer = first_viewer(Scenario{.edges = {.count = 1}}) - first_viewer(Scenario{});
+  const Traces traces{viewer + 1};
+  const MeshSetup setup{
+      .viewers = 1, .duration = duration, .toml = toml, .options = traces.options(), .own_delays = true};
+  EXPECT_TRUE(Mesh{setup}.kept_promises());
+
+  Json last_switch;
+  std::ifstream file{traces.options().trace_file(traces.options().traced.back())};
+  for (std::string line; std::getline(file, line);) {
+    if (line.find("play.switched") != std::string::npos) last_switch = Json::parse(line);
+  }
+  EXPECT_GT(last_switch["rung"], kTopRung) << toml;
+  EXPECT_EQ(last_switch["skipped"], 0) << toml;
 }
 
 TEST(StepDown, KeepsTheLinkToTheEdge) {
@@ -32,26 +49,17 @@ TEST(StepDown, KeepsTheLinkToTheEdge) {
   }
 }
 
-// Promise 3 excuses the seconds after a fall, so this reads the viewer's own count.
 TEST(StepDown, SkipsNothingAtTheDefaultDelay) {
   for (const int kbps : {700, 1700}) {
-    for (Duration at = 30s; at < 31s; at += 250ms) {
-      const std::string toml = narrowing("browser", at, kbps);
-      const int viewer = first_viewer(Scenario{.edges = {.count = 1}}) - first_viewer(Scenario{});
-      const Traces traces{viewer + 1};
-      const MeshSetup setup{
-          .viewers = 1, .duration = 40s, .toml = toml, .options = traces.options(), .own_delays = true};
-      EXPECT_TRUE(Mesh{setup}.kept_promises());
-
-      Json last_switch;
-      std::ifstream file{traces.options().trace_file(traces.options().traced.back())};
-      for (std::string line; std::getline(file, line);) {
-        if (line.find("play.switched") != std::string::npos) last_switch = Json::parse(line);
-      }
-      EXPECT_GT(last_switch["rung"], kTopRung) << kbps << " kbit/s at " << to_ms(at);
-      EXPECT_EQ(last_switch["skipped"], 0) << kbps << " kbit/s at " << to_ms(at);
-    }
+    for (Duration at = 30s; at < 31s; at += 250ms)
+      expect_step_down_without_skip(narrowing("browser", at, kbps), 40s);
   }
+}
+
+// The viewer seldom holds two keyframes that are 4 s apart.
+TEST(StepDown, FinishesTheOldRungWhenARareKeyframeIsNear) {
+  for (const Duration at : {35200ms, 39200ms})
+    expect_step_down_without_skip(narrowing("native", at, 1000, 4), 50s);
 }
 
 // The line's buffer then holds seconds of the old rung, and the switch point behind them grows old.

@@ -36,7 +36,14 @@ void Store::note_verified(Instant now, const HeldSegment& segment) {
   const SegmentId id = segment.header().id;
   if (id > holdings_.newest) note_newest(segment);
   if (holdings_.newest - id < 64) holdings_.bits |= std::uint64_t{1} << (holdings_.newest - id);
-  if (segment.header().keyframe) newest_keyframe_ = std::max(newest_keyframe_, id);
+  if (segment.header().keyframe && id > newest_keyframe_) {
+    // Numbers jump where the origin was away.
+    const bool follows =
+        keyframe_born_ && id - newest_keyframe_ <= 2 * segments_in(segment.born() - *keyframe_born_);
+    if (follows) keyframe_interval_ = segment.born() - *keyframe_born_;
+    newest_keyframe_ = id;
+    keyframe_born_ = segment.born();
+  }
   holdings_.since_keyframe = std::min<SegmentId>(holdings_.newest - newest_keyframe_, UINT8_MAX);
   add_to_runs(id);
   advertise_runs();

@@ -50,6 +50,9 @@ class Store {
   // About how many segments are born in this time.
   [[nodiscard]] int segments_in(Duration span) const { return static_cast<int>(span / interval_); }
   [[nodiscard]] Duration interval() const { return interval_; }
+  // The birth of the newest keyframe that was verified, and the time since the one before. Both outlast them.
+  [[nodiscard]] std::optional<Instant> keyframe_born() const { return keyframe_born_; }
+  [[nodiscard]] Duration keyframe_interval() const { return keyframe_interval_; }
 
  private:
   struct Run {
@@ -66,6 +69,8 @@ class Store {
   std::vector<Run> runs_;  // Of verified segments, in order.
   wire::Holdings holdings_{.since_keyframe = UINT8_MAX};
   SegmentId newest_keyframe_ = 0;
+  std::optional<Instant> keyframe_born_;
+  Duration keyframe_interval_ = kMaxDelay;
   SegmentId expired_ = 0;
   Instant newest_born_ = kLongAgo;
   Instant last_new_ = kLongAgo;
