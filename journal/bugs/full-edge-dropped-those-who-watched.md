@@ -18,8 +18,26 @@
 | The fix | 3 of 24 |
 | With it, no eviction from the lowest rung, and captives do not displace borrowers | 4 of 24 |
 
-**Still open.** A viewer's place is not one booking across the stream and the lanes.
+**Two more causes**, from the traces of what still failed:
 
-**Cost.** A full edge serves 6% fewer viewers.
+- A page whose viewer had lost its lanes waited 2 to 6 s more before it asked for the stream. That wait is meant for an event that has paused.
+- Joiners whom the stream had refused got lanes until 92% of the line was booked. Keyframes then queued, the shard cut its rate, and evicted whoever ranked lowest. No room was left to return to the stream.
 
-**Test.** `FullEdge.ThoseWhoWatchKeepTheirPlacesInACrowd` bounds the damage, and expects the rest to fail.
+**Their fixes.** A page asks at once when its viewer is shed, or has lacked video for 2.2 s while its neighbors advance. A viewer without a picture gets lanes only while under 72% is booked.
+
+| Tried, simulated | Seeds 25 to 64, used to choose | Seeds 101 to 140 | Phones served, of 36 |
+| --- | --- | --- | --- |
+| Before | 14 of 40 | 9 of 40 | 17 |
+| The page's rule | 8 | | 17 |
+| With it, a shard cuts its rate only after 2 s of queue | 6 | | 18 |
+| With it, joiners up to 72% and new lanes of those who watch up to 82% | 0 | | 15 |
+| With it, 78 and 85% | 0 of 24 | | 16 |
+| **With it, joiners up to 72%** | 0 of 24 | **1 of 40** | 15 |
+
+The last leaves all of the room for the viewers of an edge that dies. On a full downlink the page's rule broke a step down, so there it still waits for fresh video.
+
+**Cost.** A full edge serves 6% fewer viewers by the first fix, and 12% fewer again by these.
+
+**Still open.** In the runs that were traced, a far joiner's TCP falls behind in the crowd's first seconds, and the page skips two keyframe intervals. It keeps its place.
+
+**Tests.** `FullEdge.ThoseWhoWatchKeepTheirPlacesInACrowd`. `KnownIssue.AFullEdgeLetsNoViewerSkipInACrowd` shows what is left.

@@ -48,13 +48,13 @@ bool crowd_displaces_a_viewer(std::uint64_t seed) {
 }
 
 TEST(FullEdge, ThoseWhoWatchKeepTheirPlacesInACrowd) {
-  int crowds = 0;
-  std::uint64_t seed = 0;
-  while (seed < 8) crowds += crowd_displaces_a_viewer(++seed) ? 1 : 0;
-  EXPECT_LE(crowds, 2);
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) EXPECT_FALSE(crowd_displaces_a_viewer(seed)) << seed;
+}
 
-  while (crowds == 0 && seed < 40) crowds += crowd_displaces_a_viewer(++seed) ? 1 : 0;
-  known_issue([&] { EXPECT_EQ(crowds, 0); });
+TEST(KnownIssue, AFullEdgeLetsNoViewerSkipInACrowd) {
+  bool skips = false;
+  for (std::uint64_t seed = 132; !skips && seed < 280; ++seed) skips = crowd_displaces_a_viewer(seed);
+  known_issue([&] { EXPECT_FALSE(skips); });
 }
 
 }  // namespace

@@ -45,6 +45,8 @@ class Lending {
   [[nodiscard]] double allowance(Rung rung, const Loads& loads) const;
   // Whether it makes new loans.
   [[nodiscard]] bool lends(const Loads& loads) const;
+  // Whether it has lanes for a viewer that has no picture yet.
+  [[nodiscard]] bool takes_joiners(const Loads& loads) const;
 
  private:
   [[nodiscard]] double free_kbps(double share, const Loads& loads) const;

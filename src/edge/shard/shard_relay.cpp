@@ -37,7 +37,7 @@ Handicap EdgePolicy::handicap(const Neighbor& bidder, const Credit& /*credit*/, 
 
 // The last of it is for those who have nobody else, and those on whom several others hang.
 bool EdgePolicy::offers_urgent_room(const Neighbor& to) const {
-  if (!takes_receivers_ && to.served_lanes == 0) return false;
+  if (must_wait(to) || (!takes_receivers_ && to.served_lanes == 0)) return false;
   const auto is_top = [](const wire::Offer::LaneOffer& lane) {
     return lane.price >= tuning::kRelayBid && lane.price < UINT8_MAX;
   };
@@ -49,9 +49,13 @@ bool EdgePolicy::starts(const Neighbor& joiner) const {
   return joiner.served_lanes != 0 || (!full_ && offers_urgent_room(joiner));
 }
 
-Policy::Ruling EdgePolicy::rule_on(Instant /*now*/, const Neighbor& /*bidder*/,
-                                   const wire::StandingOrder& /*order*/, const Auction& /*auction*/) {
-  return {.refused = retired_};
+Policy::Ruling EdgePolicy::rule_on(Instant /*now*/, const Neighbor& bidder, const wire::StandingOrder& order,
+                                   const Auction& /*auction*/) {
+  return {.refused = retired_ || (must_wait(bidder) && order.bid < tuning::kRelayBid)};
+}
+
+bool EdgePolicy::must_wait(const Neighbor& viewer) const {
+  return !takes_joiners_ && !viewer.offer.plays && viewer.served_lanes == 0;
 }
 
 ShardRelay::Source::Source(const ShardRelay& relay, Rung rung)
@@ -170,6 +174,7 @@ void ShardRelay::handle_wakeup(Instant now) {
     const double allowance = std::round(lending_.allowance(source.neighbors.rung(), loads_));
     source.policy.set_room(static_cast<int>(allowance),
                            allowance <= std::round(load.roots + load.captives + load.loans));
+    source.policy.set_takes_joiners(lending_.takes_joiners(loads_));
     source.policy.set_lends(lending_.lends(loads_));
     source.exchange.set_measures(source.neighbors.rung() == top);
     tick(now, source);

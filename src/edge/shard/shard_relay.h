@@ -21,6 +21,7 @@ class EdgePolicy final : public Policy {
     full_ = all_taken;
   }
   void set_lends(bool lends) { lends_ = lends; }
+  void set_takes_joiners(bool takes) { takes_joiners_ = takes; }
   void set_takes_receivers(bool takes) { takes_receivers_ = takes; }
 
   [[nodiscard]] Rooms rooms(Instant now, int auction, const Capacity& capacity) const override;
@@ -33,9 +34,12 @@ class EdgePolicy final : public Policy {
   [[nodiscard]] bool starts(const Neighbor& joiner) const override;
 
  private:
+  [[nodiscard]] bool must_wait(const Neighbor& viewer) const;
+
   int room_ = 0;
   bool full_ = false;
   bool lends_ = true;
+  bool takes_joiners_ = true;
   bool takes_receivers_ = true;
   bool retired_ = false;
 };

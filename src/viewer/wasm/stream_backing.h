@@ -49,13 +49,17 @@ class StreamBacking {
            (viewer_.trackers().level().below(rung) || &viewer_.playback().store() != &viewer_.store());
   }
 
-  // Whether video comes, but behind a hole that the mesh may not fill in time.
+  // Whether the neighbors get video that the mesh may not bring this viewer in time.
   [[nodiscard]] bool is_stuck(Instant now) const {
+    if (viewer_.swarm().waits()) return true;
     const Playback& playback = viewer_.playback();
     if (!playback.playing() || steps_down(now)) return false;
     const HeldSegment* last = last_in_row();
-    const HeldSegment* newest = viewer_.store().find(viewer_.store().holdings().newest);
     const Instant hole = last != nullptr ? last->born() : playback.played_at() - playback.delay();
+    if (!line_is_full() && &playback.store() == &viewer_.store())
+      return now - hole > kLongestHole && viewer_.exchange().stream_moves(now);
+    // A stream would share the line with a backlog, so fresh video must show that the line has room.
+    const HeldSegment* newest = viewer_.store().find(viewer_.store().holdings().newest);
     return newest != nullptr && newest->born() - hole > kLongestHole && now - newest->born() < kLongestHole;
   }
 
