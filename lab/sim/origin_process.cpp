@@ -50,8 +50,10 @@ class OriginProcess final : public Process {
       : world_(world),
         origin_(now.local, world.crypto, config_of(world, now.at), seed, strategy...),
         frames_(std::ranges::lower_bound(world.frames, now.at, {}, &Frame::due), world.frames.end()) {
-    if constexpr (std::is_same_v<OriginType, Origin>)
-      origin_.set_ladder(now.local, world.scenario.stream.ladder());
+    // One that restarts learns the ladder only from its first keyframe.
+    if constexpr (std::is_same_v<OriginType, Origin>) {
+      if (now.at <= 0s) origin_.set_ladder(now.local, world.scenario.stream.ladder());
+    }
     if (!world.scenario.origin.own_tracker) return;
     const Address self = address_of({kOriginHost});
     const TrackerConfig config{.channel = world.key.channel,
@@ -160,6 +162,7 @@ class OriginProcess final : public Process {
     world_.disk.store(now.at, write.segment.born);
     world_.just_published.push_back(write.publication);
     if constexpr (std::is_same_v<OriginType, Origin>) {
+      origin_.set_ladder(now.local, world_.scenario.stream.ladder());
       origin_.publish(now.local, write.segment, write.versions);
     } else {
       origin_.publish(now.local, write.segment);

@@ -90,5 +90,17 @@ TEST(Ladder, WorksWithTicketsAndThroughARestartOfTheOrigin) {
   EXPECT_GE(mesh.figure("mean_kbps"), 2400);
 }
 
+// It links to the new origin before that knows of the ladder.
+TEST(Ladder, ALoneViewerPlaysOnSoonAfterTheOriginRestarts) {
+  for (const double at_s : {12.0, 12.2, 12.6, 12.8, 13.0, 13.2}) {
+    const std::string restart = fmt::format(R"(stream.keyframe_interval_s = 2
+        event = [{{at_s = {}, action = "origin_restart", for_s = [0.5, 0.5]}}])",
+                                            at_s);
+    EXPECT_TRUE(with_ladder(restart, 40s, 1).kept_promises()) << at_s;
+    Mesh in_step{{.viewers = 1, .duration = 40s, .toml = std::string{kRungs} + restart}};
+    EXPECT_TRUE(in_step.kept_promises()) << at_s;
+  }
+}
+
 }  // namespace
 }  // namespace mixcast::lab

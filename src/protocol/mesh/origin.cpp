@@ -92,6 +92,7 @@ Segment Origin::number(Cut cut) {
 std::optional<Dealing> Origin::publish(Instant now, const Segment& segment,
                                        std::span<const Version> versions) {
   ++published_;
+  if (segment.keyframe) announcer_.note_keyframe();
   measure(segment, versions);
   waited_.erase(waited_.begin(), waited_.lower_bound(segment.id));
   if (withheld_until_ && segment.keyframe && segment.born > *withheld_until_ && !awaits_roots(now)) {

@@ -130,7 +130,8 @@ void layout(Io& io, Field<Io, Announce>& announce) {
   io.u32(announce.token);
   io.u32(announce.sent_us);
   bool in_ladder = announce.signed_claim && !announce.signed_claim->claim.level.ladder.empty();
-  io.flags(announce.signed_claim, announce.has_tickets, announce.secrets, in_ladder);
+  io.flags(announce.signed_claim, announce.has_tickets, announce.secrets, in_ladder,
+           announce.awaits_keyframe);
   if (announce.signed_claim) {
     layout(io, announce.signed_claim->claim);
     if (in_ladder) layout(io, announce.signed_claim->claim.level);

@@ -150,6 +150,8 @@ struct Announce {
   std::optional<SignedClaim> signed_claim;
   bool has_tickets = false;
   std::optional<ticket::Envelope> secrets;  // Sealed to the key in the tracker's last status.
+  // It has published, but only its first keyframe shows whether it has a ladder.
+  bool awaits_keyframe = false;
 };
 
 // Tracker to origin.

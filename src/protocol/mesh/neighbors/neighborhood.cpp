@@ -46,6 +46,20 @@ bool is_goodbye(const wire::Packet& packet) {
   return !packet.messages.empty() && std::holds_alternative<wire::Goodbye>(packet.messages.front());
 }
 
+// After a goodbye in the rung of that message, whoever said it. A host that has spoken in no other has then
+// closed the link, and we would wait for it there until the link timed out.
+void part_if_unanswered(const LinkTable& table, const LinkMessage& left) {
+  wire::Few<std::pair<Neighborhood*, const Neighbor*>, kMaxRungs + 1> others;
+  for (Neighborhood* each : table.rungs) {
+    const auto found =
+        std::ranges::find_if(each->all(), [&](const Neighbor* one) { return one->id.link == left.link; });
+    if (each->rung() == left.rung || found == each->all().end()) continue;
+    if ((*found)->status_heard) return;
+    others.emplace_back(each, *found);
+  }
+  for (const auto& [rung, neighbor] : others) rung->part(*neighbor);
+}
+
 std::uint16_t tag_of(const Neighbor* neighbor) { return path_tag(neighbor->peer); }
 
 }  // namespace
@@ -173,6 +187,7 @@ const Neighbor* Neighborhood::receive(Instant now, const Datagram& datagram, wir
   const bool well_formed = wire::parse(message->plaintext, packet);
   if (!well_formed) packet.messages.clear();
   if (message->rung != rung_) turn_away(now, *message, packet);
+  if (is_goodbye(packet)) part_if_unanswered(*table_, *message);
   if (!well_formed) {
     ++table_->malformed;
     return nullptr;
@@ -208,10 +223,12 @@ bool Neighborhood::follow_links(Instant now, const std::optional<LinkMessage>& m
 void Neighborhood::turn_away(Instant now, const LinkMessage& message, const wire::Packet& packet) {
   const Entry* entry = by_link_[message.link].get();
   const Neighbor* known = entry != nullptr ? &entry->neighbor : in_other_rung(message.link);
-  if (!is_goodbye(packet) && (known == nullptr || now - known->opened > kCrossing))
+  if (!is_goodbye(packet) && (known == nullptr || now - known->opened > kCrossing)) {
     say(wire::Goodbye{}, message.link, now, message.rung);
-  else if (std::ranges::any_of(packet.messages, is_bulk))
+    part_if_unanswered(*table_, message);
+  } else if (std::ranges::any_of(packet.messages, is_bulk)) {
     say(wire::Status{}, message.link, now, message.rung);
+  }
   if (known == nullptr) links_.close(message.link);
 }
 

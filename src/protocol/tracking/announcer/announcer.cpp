@@ -439,7 +439,8 @@ void Announcer::publish_beacon(Instant now, const Beacon& beacon) {
 Announce Announcer::announcement(Instant now, Session& session) {
   Announce announce{.token = session.matcher.token(),
                     .sent_us = session.matcher.stamp(now),
-                    .has_tickets = secrets_.has_value()};
+                    .has_tickets = secrets_.has_value(),
+                    .awaits_keyframe = published_ != 0 && !has_keyframe_};
   if (secrets_ && session.key) announce.secrets = secrets_->wrap(*crypto_, *session.key);
   if (beacon_ && now - session.heard < CookieJar::kLifetime) {
     announce.signed_claim = sign_claim(*crypto_, config_.key,

@@ -54,6 +54,8 @@ class Announcer {
   // Before its run, this changes the tickets' secrets, unless a partner is on air with them.
   void set_revoked_edges(std::vector<std::uint64_t> tags);
   void note_published(SegmentId id) { published_ = id; }
+  // Only a run's first keyframe shows whether it has a ladder.
+  void note_keyframe() { has_keyframe_ = true; }
   // Of the runs before ours, as far as trackers and viewers have told, also since we began: the highest
   // number that was published, and the highest that ended an event. 0 if there is none. A rival that has won
   // counts too.
@@ -162,6 +164,7 @@ class Announcer {
   tracking::LastResort last_resort_;
   SegmentId published_ = 0;
   SegmentId published_before_ = 0;
+  bool has_keyframe_ = false;
   SegmentId ended_before_ = 0;
   int spare_lanes_ = 0;
   Level level_;
