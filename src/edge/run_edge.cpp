@@ -79,6 +79,7 @@ class EdgeHost {
     relay.wrap = [&](Viewer& viewer) {
       feeder_ = &viewer;
       coordinator_.emplace(host_now(), config_, viewer, registration_);
+      if (site_) earlier_http_bytes_ = site_->load().bytes_sent;
       auto node = std::make_unique<Feeder>(viewer, registration_,
                                            [this](Instant now, bool draining) { survey(now, draining); });
       running = node.get();
@@ -119,7 +120,7 @@ class EdgeHost {
     if (site_) {
       survey_.http_viewers = site_->stats().viewers;
       survey_.http_booked = site_->stats().rate;
-      survey_.http_bytes = site_->load().bytes_sent;
+      survey_.http_bytes = site_->load().bytes_sent - earlier_http_bytes_;
       survey_.http_busy = site_->load().busy;
       survey_.http_handshaking = survey_.http_busy - site_->load().serving;
     }
@@ -178,6 +179,7 @@ class EdgeHost {
   Registration registration_;
   std::deque<ShardThread> shards_;
   std::optional<RelaySite> site_;
+  std::uint64_t earlier_http_bytes_ = 0;  // The site outlives each coordinator, whose meters begin at zero.
   const Viewer* feeder_ = nullptr;
   std::optional<Coordinator> coordinator_;
   Coordinator::Survey survey_;

@@ -122,5 +122,13 @@ TEST_F(Referrals, ViewersStayAtTheirEdgeWhileTheLinksTrackerIsDown) {
   EXPECT_EQ(edges_.front().shard.tracker->audience().viewers, 10);
 }
 
+TEST_F(Referrals, AJoinerThatIsSentToAnEdgeHasNotFallenSilent) {
+  const Address shard = add_edge("oslo");
+  join(2);
+  ASSERT_EQ(viewers_at(shard), 2);
+
+  EXPECT_TRUE(world_.tracker(0).tracker->stats().last_from_outside.value_or(Visit{}).goodbye);
+}
+
 }  // namespace
 }  // namespace mixcast::tracker_test

@@ -11,6 +11,7 @@ namespace mixcast {
 
 constexpr Duration kPeriod = 250ms;
 constexpr double kFading = 0.75;
+constexpr double kFaded = 1e-30;  // A bulk answer still outweighs that after a minute of sending.
 
 Result<std::shared_ptr<SharedServer>> SharedServer::start(const Address& address,
                                                           const http::ServerOptions& options) {
@@ -19,9 +20,11 @@ Result<std::shared_ptr<SharedServer>> SharedServer::start(const Address& address
   if (!server) return fail("{}", server.error());
   shared->server_.emplace(std::move(*server)).repeat(kPeriod, [self = shared.get()] {
     const std::scoped_lock lock{self->mutex_};
-    for (Tenant& tenant : self->tenants_)
+    for (Tenant& tenant : self->tenants_) {
+      tenant.recent_bulk = std::max(tenant.recent_bulk * kFading, kFaded);
       tenant.recent_bytes =
           tenant.recent_bytes * kFading + static_cast<double>(std::exchange(tenant.fresh_bytes, 0) + 1);
+    }
   });
   return shared;
 }
@@ -65,18 +68,28 @@ http::Response SharedServer::respond(const http::Request& request) {
             .cache = "no-store"};
   http::Response response = tenant.handler(request);
   lock.lock();
-  tenant.fresh_bytes += http::body_of(response).size();
+  if (response.is_bulk)
+    tenant.recent_bulk += static_cast<double>(http::body_of(response).size());
+  else
+    tenant.fresh_bytes += http::body_of(response).size();
   return response;
 }
 
 void SharedServer::apportion() {
   const http::Load all = server_->load();
   double recent_bytes = 0;
-  for (const Tenant& tenant : tenants_) recent_bytes += tenant.recent_bytes;
+  double recent_bulk = 0;
+  for (const Tenant& tenant : tenants_) {
+    recent_bytes += tenant.recent_bytes;
+    recent_bulk += tenant.recent_bulk;
+  }
   for (Tenant& tenant : tenants_) {
-    const double part = tenant.recent_bytes / recent_bytes;
-    for (const auto count : {&http::Load::bytes_sent, &http::Load::bulk_bytes})
-      tenant.load.*count += std::llround(part * static_cast<double>(all.*count - apportioned_.*count));
+    const auto add = [&](std::uint64_t http::Load::*count, double share) {
+      tenant.load.*count += std::llround(share * static_cast<double>(all.*count - apportioned_.*count));
+    };
+    add(&http::Load::bytes_sent, tenant.recent_bytes / recent_bytes);
+    add(&http::Load::bulk_bytes, tenant.recent_bulk / recent_bulk);
+    const double part = (tenant.recent_bytes + tenant.recent_bulk) / (recent_bytes + recent_bulk);
     tenant.load.busy = all.busy * part / tenant.share;
     tenant.load.serving = all.serving * part / tenant.share;
   }

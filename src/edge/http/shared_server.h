@@ -20,6 +20,7 @@ class SharedServer {
     std::uint64_t fresh_bytes = 0;
     std::uint64_t streamed = 0;
     double recent_bytes = 1;
+    double recent_bulk = 1;  // Bulk answers, which are not among those.
     http::Load load;
     Rate bulk_rate;
   };

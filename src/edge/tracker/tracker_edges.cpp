@@ -11,6 +11,15 @@ constexpr Duration kShowPeriod = 10s;
 // Those who watch already can wait, so they leave an edge's room to joiners.
 constexpr double kMovesPerSecond = 100;
 
+namespace {
+
+// The silence of a visitor that is sent to an edge says nothing about our port.
+void note_referral(Instant now, std::optional<Visit>& last) {
+  if (last && last->time == now) last->goodbye = true;
+}
+
+}  // namespace
+
 void Tracker::follow(Instant now, const EventState& event) {
   origin_.follow(now, event.beacon, event.time(now));
   if (event.secrets) desk_.set_secrets(*event.secrets);
@@ -101,6 +110,7 @@ bool Tracker::refer(Instant now, const Address& from, const Request& request, Re
     if (!referral.shard) return false;
     if (!from.browser) referral.others = edges_.draw_others(now, *referral.shard);
     if (is_member) dismiss(now, from);
+    note_referral(now, stats_.last_from_outside);
   }
   reply.proven = false;
   origin_.on_air(now) ? describe_event(now, from, request, reply) : refuse(Refusal::kNoOrigin, reply);
