@@ -37,6 +37,7 @@ std::string too_fast(std::string_view what, Rate stream, Rate bearable, std::str
 
 Finding about_holdup(const Conditions& now) {
   if (!now.holdup) return std::nullopt;
+  if (now.holdup->is_only_possible) return Advice{kLag, kWarning, now.holdup->headline, now.holdup->text};
   return Advice{now.holdup->needs_the_encoder ? kNoVideo : kHoldup, kFault, now.holdup->headline,
                 now.holdup->text};
 }

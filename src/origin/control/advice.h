@@ -75,6 +75,7 @@ struct Advice {
   enum class Topic {
     kHoldup,
     kNoVideo,
+    kLag,
     kLadder,
     kRungs,
     kBitrate,

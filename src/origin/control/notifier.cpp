@@ -7,6 +7,7 @@ const char* kind_of(Advice::Topic topic) {
   using enum Advice::Topic;
   switch (topic) {
     case kHoldup:
+    case kLag:
       return "holdup";
     case kNoVideo:
       return "no_video";

@@ -189,7 +189,7 @@ std::optional<std::string> OriginGauge::ailment(Instant now, const OriginStats& 
     return unless(standby_->partner_acts, "no origin has been elected");
   }
   if (standby_ && standby_->withheld) return standby_->withheld;
-  if (const auto held = holdup(now)) return held->text;
+  if (const auto held = holdup(now); held && !held->is_only_possible) return held->text;
   if (!input_.live(now)) return "nothing is being published";
   if (const InputFormat format = input_.format(now); format.lacks_parameter_sets || format.lacks_tables)
     return fmt::format("joiners cannot decode the video: the input lacks {}",

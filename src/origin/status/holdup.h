@@ -9,6 +9,7 @@ struct Holdup {
   std::string headline;
   std::string text;
   bool needs_the_encoder = false;  // It will not pass by waiting.
+  bool is_only_possible = false;   // They are published as live, and may be.
 };
 
 }  // namespace mixcast
