@@ -159,7 +159,7 @@ void Cutter::release_tables() {
 
 void Cutter::append(Instant born, ByteView packets) {
   if (packets.empty()) return;
-  if (!saw_keyframe_) return lead_in_.add(packets);
+  if (!saw_keyframe_) return lead_in_.add(born, packets);
   if (open_.media.size() + packets.size() > kMaxSegmentBytes) cut();
   if (open_.media.empty()) open_.born = born;
   open_.media.insert(open_.media.end(), packets.begin(), packets.end());

@@ -32,7 +32,8 @@ class Cutter {
   [[nodiscard]] const ProgramTables& program() const { return reader_.tables(); }
   [[nodiscard]] bool saw_keyframe() const { return saw_keyframe_; }
   [[nodiscard]] bool saw_video() const { return saw_video_; }
-  // Final once it has seen a keyframe.
+  // Both are for when it has seen a keyframe.
+  [[nodiscard]] std::vector<Cut> take_early_sound() { return lead_in_.take_early_sound(); }
   [[nodiscard]] const LeadIn::Loss& left_out() const { return lead_in_.loss(); }
 
  private:

@@ -23,7 +23,6 @@ constexpr Duration kRefill = 200ms;  // For what waits behind the pipe, on a bus
 constexpr Duration kPause = 200ms;
 constexpr Duration kWaking = 400ms;  // For the writer to find what has come in a pause.
 constexpr Duration kSlowWaking = 1s;
-constexpr Duration kPriming = 50ms;  // The silence with which an encoder of AAC begins.
 constexpr Duration kLongestHalt = 10s;
 constexpr Duration kLongestWaitForKeyframe = 2s;
 
@@ -173,13 +172,20 @@ void Ingest::finish(Instant now) {
   collect_cuts();
 }
 
-void Ingest::collect_cuts() {
-  if (cutter_.saw_keyframe() && !std::exchange(has_begun_, true) &&
-      (cutter_.left_out().sound > kPriming || cutter_.left_out().pictures > 0)) {
+void Ingest::begin() {
+  for (Cut& cut : on_early_sound_ ? cutter_.take_early_sound() : std::vector<Cut>{}) {
+    cut.source = std::exchange(next_source_, next_source_.plus(cut.size));
+    on_early_sound_(cut);
+  }
+  if (cutter_.left_out().sound > LeadIn::kPriming || cutter_.left_out().pictures > 0) {
     warnings_.push_back(
         fmt::format("left out {:.2f} s of audio and {} pictures that came before the input's first keyframe",
                     to_seconds(cutter_.left_out().sound), cutter_.left_out().pictures));
   }
+}
+
+void Ingest::collect_cuts() {
+  if (cutter_.saw_keyframe() && !std::exchange(has_begun_, true)) begin();
   while (auto cut = cutter_.poll_cut()) {
     cut->source = std::exchange(next_source_, next_source_.plus(cut->size));
     if (on_cut_) on_cut_(*cut);
@@ -205,6 +211,15 @@ std::optional<std::string> Ingest::poll_warning() {
 }
 
 std::optional<Holdup> Ingest::flaw(Instant now) const {
+  if (cutter_.saw_keyframe() && now - last_read_ <= kLongestLag &&
+      dater_.forgiven_lag() >= kNoticeableLostTime) {
+    return Holdup{.headline = "May be behind live",
+                  .text = fmt::format("The encoder has fallen {:.0f} s behind the clock, so viewers may see "
+                                      "video that is so much older. Check the load and the line of the "
+                                      "encoder and of any gateway, and then restart its stream.",
+                                      to_seconds(dater_.forgiven_lag())),
+                  .is_only_possible = true};
+  }
   if (cutter_.saw_keyframe() || now - last_read_ > kLongestWaitForKeyframe ||
       (!only_sound_ && now - flows_since_ < kLongestWaitForKeyframe))
     return std::nullopt;

@@ -22,6 +22,8 @@ class Ingest {
   Ingest(Instant now, int fd, std::function<void(Cut&)> on_cut = {},
          std::function<bool()> writer_is_paused = {});
 
+  // It gets the sound from before the first keyframe, which begins the take but is never published.
+  void keep_early_sound(std::function<void(const Cut&)> keep) { on_early_sound_ = std::move(keep); }
   // After every sleep, with whether interest() was ready. It fails, and ends, on input that is not MPEG-TS
   // or cannot be read.
   Result<> advance(Instant now, bool readable);
@@ -44,9 +46,10 @@ class Ingest {
   [[nodiscard]] std::optional<Cut> poll_cut();
   // What the organizer should know of the input.
   [[nodiscard]] std::optional<std::string> poll_warning();
-  // Why input that comes has yielded nothing to publish.
+  // Why input that comes has yielded nothing to publish, or may not be live.
   [[nodiscard]] std::optional<Holdup> flaw(Instant now) const;
 
+  [[nodiscard]] TakeId take_id() const { return next_source_.take; }
   [[nodiscard]] bool has_cut() const { return !cuts_.empty(); }
   [[nodiscard]] bool ended() const { return ended_; }
   [[nodiscard]] pollfd interest() const { return {reading() ? fd_ : -1, POLLIN}; }
@@ -75,6 +78,7 @@ class Ingest {
   void take(Instant now, Instant read, const TsPacket& packet);
   void release_doubted(Instant now);
   Result<> end(Instant now);
+  void begin();
   void collect_cuts();
   void warn_of_oddities(Instant now);
   void warn_of_forgiven_lag();
@@ -82,6 +86,7 @@ class Ingest {
 
   int fd_;
   std::function<void(Cut&)> on_cut_;
+  std::function<void(const Cut&)> on_early_sound_;
   std::function<bool()> writer_is_paused_;
   Instant last_awake_;
   Instant awake_by_ = kLongAgo;

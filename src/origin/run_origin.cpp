@@ -2,6 +2,7 @@
 
 #include "host/event_log.h"
 #include "origin/archive/evidence.h"
+#include "origin/archive/kept/held_input.h"
 #include "origin/archive/old_formats.h"
 #include "origin/chunk_mark_file.h"
 #include "origin/lone_term.h"
@@ -55,6 +56,8 @@ class OriginHost {
   }
 
   Result<> run() {
+    ingest_.keep_early_sound(std::bind_front(&KeeperThread::add_early_sound, &keeper_));
+    label_held_input(options_.data, ingest_.take_id(), !driver_).or_else(warn);
     if (driver_) store_rank(options_.data, partnership_->member().state()).or_else(warn);
     if (options_.on_started) options_.on_started();
     while (stays_for_partners(host_now()) || !(is_finished() || (is_dismissed_ && !loop_.stopping()))) {

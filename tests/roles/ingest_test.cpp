@@ -7,6 +7,7 @@
 #include <condition_variable>
 
 #include "origin/archive/kept/cut_queue.h"
+#include "origin/control/advice.h"
 #include "platform/os/backlog.h"
 #include "tests/support/known_issue.h"
 #include "tests/support/packets.h"
@@ -63,7 +64,12 @@ TEST_F(Ingesting, LagThatIsPlayedAsLiveIsNamed) {
   Duration time{};
   for (int i = 0; i < 100; ++i) write(counted(frame(1, false, time += 100ms)));
   EXPECT_EQ(ingest.poll_warning(), std::nullopt);
+  EXPECT_FALSE(ingest.flaw(now));
   for (int i = 0; i < 250; ++i) write(counted(frame(1, false, time += 80ms)));
+  const std::vector<Advice> advice = advise({.uplink = Rate::kbps(1000), .holdup = ingest.flaw(now)});
+  ASSERT_EQ(advice.size(), 1);
+  EXPECT_EQ(advice[0].headline, "May be behind live");
+  EXPECT_EQ(advice[0].severity, Advice::Severity::kWarning);
   EXPECT_THAT(ingest.poll_warning().value_or(""), HasSubstr("behind the clock"));
   EXPECT_EQ(ingest.poll_warning(), std::nullopt);
 }

@@ -100,10 +100,17 @@ class Draft {
                                                                      &best.take(), &Strip::take) > 0;
     const bool is_smooth = is_next && moment.goes_on && end_.take == &best.take() &&
                            picture.lacks_audio == last_->best().picture->lacks_audio;
-    copy({&best.take(), picture.begin + (is_next && is_first ? best.take().lead_in : 0)}, picture.end,
-         goes_on);
+    const bool skips_lead_in = is_first && (is_next || may_repeat_early_sound(best.take()));
+    copy({&best.take(), picture.begin + (skips_lead_in ? best.take().lead_in : 0)}, picture.end, goes_on);
     if (!is_smooth && last_clip_ != nullptr) add_parallels(moment);
     last_ = &moment;
+  }
+
+  // Sound from before a take's first keyframe may be in what the partner read just before.
+  [[nodiscard]] bool may_repeat_early_sound(const joiner::Take& take) const {
+    const Piece& first = take.pieces.front();
+    return last_ != nullptr && first.clip.keyframe && !first.log->published() &&
+           !first.log->is_lone_spare() && first.clip.born.time_since_epoch() - last_->born() < kUsualSkew;
   }
 
   // Its own take is among them, since a seam's cut may have left out some of that.

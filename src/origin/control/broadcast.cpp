@@ -303,7 +303,8 @@ Result<> run_event(Station& station, const std::vector<Address>& trackers, const
                               station.controls().store->now()->page);
   if (!page) return fail("the watch page: {}", page.error());
   if (page->link().starts_with("http:")) warn(kPlainPageWarning);
-  return Intake::start(options.sources, options.plan, station.controls(), identity.stream_id)
+  return Intake::start(options.sources, options.plan, options.origin.data, station.controls(),
+                       identity.stream_id)
       .and_then([&](Intake intake) {
         return Director{station, std::move(intake), std::move(*page), report}.run();
       });

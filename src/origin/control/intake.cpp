@@ -30,9 +30,17 @@ std::vector<std::string> ingest_words(const std::vector<Source>& sources, const 
 
 }  // namespace
 
-Result<Intake> Intake::start(const std::vector<Source>& sources, const InputPlan& plan,
+Result<Intake> Intake::start(const std::vector<Source>& sources, InputPlan plan, const Path& data,
                              api::Controls& controls, const std::string& stream_id) {
+  spool_held_input(data).or_else([](const std::string& why) {
+    warn("lost the input that waited for the transcoder at the crash: " + why);
+  });
   Intake intake;
+  if (!plan.renditions.empty()) {
+    auto log = HeldInputFolder::create(data).or_else(warn);
+    if (log) intake.log_.emplace(std::move(*log));
+    if (log) plan.log_folder = held_input_in(data);
+  }
   if (sources.front().kind == "stdin" && plan.to_words().empty()) {
     intake.video_.reading = Fd{dup(STDIN_FILENO)};
     return intake;
@@ -94,6 +102,7 @@ Result<std::vector<std::string>> Intake::tend() {
 
 void Intake::end() {
   ingest_.reset();
+  log_.reset();
   video_.writing = {};
   if (!command_.words.empty()) return;     // The origin reads our own pipe to its end.
   dup2(Pipe::open().reading.get(), fd());  // The origin's next read finds the end.

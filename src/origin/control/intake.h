@@ -5,6 +5,7 @@
 
 #include "media/input_plan.h"
 #include "origin/api/api.h"
+#include "origin/archive/kept/held_input.h"
 #include "origin/control/source.h"
 #include "platform/os/child.h"
 #include "platform/os/pipe.h"
@@ -17,7 +18,7 @@ namespace mixcast {
 class Intake {
  public:
   // Returns once the sources' ports are open.
-  static Result<Intake> start(const std::vector<Source>& sources, const InputPlan& plan,
+  static Result<Intake> start(const std::vector<Source>& sources, InputPlan plan, const Path& data,
                               api::Controls& controls, const std::string& stream_id);
 
   [[nodiscard]] int fd() const { return video_.reading.get(); }
@@ -40,6 +41,7 @@ class Intake {
   Command command_;
   Instant opened_ = kLongAgo;  // Of stdin that is not known.
   bool plays_file_ = false;
+  std::optional<HeldInputFolder> log_;
   std::optional<Child> ingest_;
 };
 

@@ -29,6 +29,7 @@ Transcoder::Transcoder(const InputPlan& plan, Sink sink)
     : renditions_(plan.renditions),
       sink_(std::move(sink)),
       wakeup_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
+      log_(plan.log_folder.empty() ? nullptr : std::make_unique<WriteAhead>(plan.log_folder)),
       merger_(plan.rung_names.size() == renditions_.size() + 1 ? plan.rung_names
                                                                : plan.default_rung_names()) {}
 
@@ -40,6 +41,7 @@ Transcoder::~Transcoder() {
 
 void Transcoder::write(ByteView packets) {
   if (packets.empty()) return;
+  if (log_) log_->add(packets);
   std::unique_lock lock{mutex_};
   taken_.wait(lock, [&] { return arrived_bytes_ < kMostArrivedBytes; });
   arrivals_.push_back({host_now(), {packets.begin(), packets.end()}});
@@ -75,6 +77,8 @@ void Transcoder::run() {
 }
 
 bool Transcoder::take_arrivals() {
+  if (log_ && unread_bytes(STDOUT_FILENO) == 0)
+    log_->note_passed(std::min(last_arrival_, merger_.held_since()));
   if (merger_.held_bytes() > kMostHeldBytes) return true;
   std::unique_lock lock{mutex_};
   const std::vector<Arrival> arrivals = std::exchange(arrivals_, {});

@@ -6,6 +6,7 @@
 
 #include "origin/ingest/rung_merger.h"
 #include "origin/ingest/transcoder_process.h"
+#include "origin/ingest/write_ahead.h"
 
 namespace mixcast::ingest {
 
@@ -44,7 +45,8 @@ class Transcoder {
   const std::vector<Rendition> renditions_;
   const Sink sink_;
   const Fd wakeup_;
-  std::mutex mutex_;  // For the next four.
+  const std::unique_ptr<WriteAhead> log_;  // If the plan names a folder for it.
+  std::mutex mutex_;                       // For the next four.
   std::condition_variable taken_;
   std::vector<Arrival> arrivals_;
   std::size_t arrived_bytes_ = 0;

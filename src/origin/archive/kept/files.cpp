@@ -8,6 +8,8 @@
 
 #include "origin/archive/disk.h"
 
+#include "origin/archive/kept/held_input.h"
+
 namespace mixcast {
 namespace {
 
@@ -327,6 +329,10 @@ Result<std::vector<KeptLoss>> read_kept(const Path& data, const KeptVisitor& vis
       next = chunk->segments.back().id + 1;
     }
   }
+  const auto held = read_held_input(data);
+  if (!held) return fail("{}", held.error());
+  if (!held->empty() && touches({Held::Edge::of(held->front()), Held::Edge::of(held->back())}, scope))
+    visit(held_input_in(data), *held, false);
   drop_needless(losses, data);
   return losses;
 }

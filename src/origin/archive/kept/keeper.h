@@ -30,6 +30,11 @@ class Keeper {
   // The event clock less the host's, as well as that is known.
   void set_clock(Duration offset) { offset_ = offset; }
   void add_cut(const Cut& cut);
+  // Before any other. It is never published, and hold_from() and its like do not count it.
+  void add_early_sound(const Cut& cut) {
+    add_cut(cut);
+    ++before_first_;
+  }
   // In place of so many cuts that it never got.
   void skip_cuts(SegmentId count) { next_cut_ += count; }
   // One of this process's own, once it is durable. It needs no media.

@@ -26,6 +26,11 @@ void KeeperThread::add_cut(const Cut& cut) {
   if ((mail_.bytes += cut.size) > kMuchMail) changed_.notify_all();
 }
 
+void KeeperThread::add_early_sound(const Cut& cut) {
+  const std::lock_guard lock{mutex_};
+  mail_.early_sound.push_back(cut);
+}
+
 void KeeperThread::add_stored(const Segment& segment) {
   const std::lock_guard lock{mutex_};
   mail_.stored.push_back({.id = segment.id, .size = segment.size, .source = segment.source});
@@ -103,6 +108,7 @@ Result<> KeeperThread::sweep(Keeper& keeper, Instant due) {
   const Mail mail = std::exchange(mail_, {});
   lock.unlock();
   keeper.set_clock(offset_);
+  for (const Cut& cut : mail.early_sound) keeper.add_early_sound(cut);
   for (const Cut& cut : mail.cuts) keeper.add_cut(cut);
   keeper.skip_cuts(mail.dropped_cuts);
   if (first_held_ != 0) keeper.hold_from(first_held_);

@@ -20,6 +20,7 @@ class KeeperThread {
   // As kept input is dated.
   [[nodiscard]] EventTime date(Instant at) const { return EventTime{at.time_since_epoch() + offset_.load()}; }
   void add_cut(const Cut& cut);
+  void add_early_sound(const Cut& cut);
   void add_stored(const Segment& segment);
   [[nodiscard]] std::optional<std::string> poll_warning();
   [[nodiscard]] std::vector<KeptCommit> take_commits();
@@ -37,6 +38,7 @@ class KeeperThread {
 
  private:
   struct Mail {
+    std::vector<Cut> early_sound;
     std::vector<Cut> cuts;
     std::vector<Segment> stored;
     std::size_t bytes = 0;
