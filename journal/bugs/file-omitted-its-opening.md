@@ -14,4 +14,7 @@
 
 **Test.** `recording.OddEncoders.AFileHasEveryPictureAtFullSize…`, for H.264 and HEVC in three containers. Only FFmpeg has decoded the result.
 
+**What a review found.** Behind the opening, the first open GOP did not decode, MPEG-2 failed, and the file took the lower rung's rounded pixel shape.
+Nearly square pixels are now square. H.264 with open GOPs and other codecs get no opening, and only the warning (`AnEnlargedOpeningSpoilsNothing…`).
+
 **Cost.** Such an export needs FFmpeg with x264 or x265, also for a `.ts`. Without it, it writes the rest and fails.

@@ -8,4 +8,6 @@
 | With FFmpeg 9, a pause of 9 s in the sound stopped the picture. | Its `-re` differs from that of 5.1. | `mixcast-ingest` paces every file itself. |
 | MPEG-TS in which a PID changes its codec was refused. | FFmpeg would copy the new frames under the old codec. | It is sent as it is, like a live input. |
 
+**What a review found.** The first pacer followed only the first program, and closed up a still of over 10 s. Each program now has a clock, and what FFmpeg leaves of a leap takes its time.
+
 **Test.** `product.files_as_shown`.

@@ -183,6 +183,20 @@ test("a track that pauses for 11 s keeps its place, and the file its pace", () =
     assert.ok(Math.abs(picture - sound) < 9000, `${picture} and ${sound}`);
   }));
 
+test("a file takes its time", { concurrency: true }, (t) => {
+  const takes = (seconds, words) => () =>
+    Show.of(async (show) => {
+      await succeeds(show.ffmpeg(words));
+      const began = performance.now();
+      await send(show, words.split(" ").at(-1));
+      assert.ok(performance.now() - began > seconds * 1000 - 100);
+    });
+  return Promise.all([
+    t.test("through a still of 11 s", takes(12, `${PICTURES} -t 12 ${CODECS} -vf select='not(between(t,0.5,11.5))' -fps_mode vfr show.mp4`)),
+    t.test("after its first program has ended", takes(12, `${PICTURES}:d=1 ${PICTURES}:d=12 -map 0 -map 1 ${CODECS} -program st=0 -program st=1 show.ts`)),
+  ]);
+});
+
 test("a change of codec in a program that is left out does no harm", () =>
   Show.of(async (show) => {
     const part = `${PICTURES} ${TONE} -t 1 -map 0 -map 1 -map 0 -map 1 ${CODECS} -program st=0:st=1 -program st=2:st=3`;

@@ -2,6 +2,7 @@
 
 #include "origin/past/site_export.h"
 #include "tests/recording/encoders.h"
+#include "tests/support/known_issue.h"
 
 namespace mixcast::testing::encoders {
 namespace {
@@ -69,6 +70,20 @@ TEST(OddEncoders, AFileHasEveryPictureAtFullSizeThoughTheHighestRungBeginsASecon
       for (std::size_t i = 0; i < 25 * kPicture; ++i) error += std::abs(got[i] - sent[i]);
       EXPECT_LT(error / (25 * kPicture), 10);
     }
+  }
+}
+
+TEST(OddEncoders, AnEnlargedOpeningSpoilsNothingOfTheHighestRung) {
+  const auto late = [](const std::string& flags) {
+    return without(encoder({96, 48}, {"eng"}, flags), kVideoPid, 0, 21);
+  };
+  EXPECT_EQ(probe_mp4(late("-s:v:0 170x96 -s:v:1 86x48 -aspect:v:0 170:96 -aspect:v:1 86:48"),
+                      "sample_aspect_ratio"),
+            "1:1\n");
+  for (const char* flags : {"-x264opts open-gop=1:b-adapt=0:bframes=3:keyint=24", "-c:v mpeg2video"}) {
+    const int pictures = std::stoi(probe_mp4(late(flags), "nb_read_frames -count_frames"));
+    EXPECT_GE(pictures, 50) << flags;
+    known_issue([&] { EXPECT_EQ(pictures, 75) << flags; });
   }
 }
 

@@ -52,7 +52,8 @@ Result<Bytes> scaled(ByteView stream, const VideoFormat& format, bool hevc) {
   Command command{.input = input.get(), .output = output.get()};
   // With an id of their own, the new parameter sets stand beside the file's others.
   const std::string words = fmt::format(
-      "ffmpeg -nostdin -loglevel fatal -copyts -f mpegts -i pipe:0 -vf scale={}:{} -c:v {} -crf 16 "
+      "ffmpeg -nostdin -loglevel fatal -copyts -f mpegts -i pipe:0 -vf scale={}:{},"
+      "setsar='if(between(sar,0.97,1.03),1,sar)' -c:v {} -crf 16 "
       "-fps_mode passthrough -enc_time_base 1/90000 -mpegts_copyts 1 -f mpegts pipe:1",
       format.width, format.height,
       hevc ? "libx265 -x265-params log-level=none:bframes=0"

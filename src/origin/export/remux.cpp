@@ -133,6 +133,8 @@ void Remux::add_opening(const Reel& reel) {
     if (!first && unit.group == *reel.chosen().begin()) first = unit;
     return first && pictures.size() == owed ? fail("the rest need not be read") : Result<>{};
   });
+  // In H.264, only an IDR picture makes a decoder forget another encoder's.
+  if (first && !first->idr) return;
   auto opening = first && pictures.size() == owed ? enlarge(pictures, *first) : fail("it cannot be read");
   if (!opening)
     return holes_.push_back("the video from before the highest rung begins could not be enlarged: " +

@@ -54,12 +54,15 @@ Result<> run_to_end(Command ffmpeg, Stage& stage, const std::string& input,
   Pipe log = Pipe::open();
   ffmpeg.output = video.writing.get();
   ffmpeg.errors = log.writing.get();
+  // Unless told otherwise, FFmpeg has closed up every leap that is not a pause.
+  const Leaps leaps =
+      std::ranges::count(ffmpeg.words, "-dts_delta_threshold") > 0 ? Leaps::kAreClosedUp : Leaps::kTakeTime;
   return Child::start(ffmpeg).and_then([&](Child child) -> Result<> {
     on_started();
     video.writing = {};
     const std::jthread passing{[&] {
       // Newer FFmpegs cannot pace a file in which a track pauses.
-      (input.starts_with("file:") ? play_ts_file(video.reading, "FFmpeg", stage)
+      (input.starts_with("file:") ? play_ts_file(video.reading, "FFmpeg", leaps, stage)
                                   : pass_on(video.reading.get(), "FFmpeg", stage))
           .or_else(tell);
     }};
@@ -86,7 +89,8 @@ Result<> play_file(const std::string& path, Stage& stage) {
   const TrackSelection tracks = select_tracks(path, stage.plan().programs, tell_once);
   if (tracks.bypasses_ffmpeg) {
     std::ranges::for_each(tracks.news, tell);
-    return play_ts_file(Fd{::open(path.c_str(), O_RDONLY | O_CLOEXEC)}, "the file", stage);
+    return play_ts_file(Fd{::open(path.c_str(), O_RDONLY | O_CLOEXEC)}, "the file", Leaps::kAreClosedUp,
+                        stage);
   }
   const std::string input = "file:" + path;
   return run_to_end(ffmpeg({tracks.input_options, {"-i", input}, tracks.output_options}, tracks.lead), stage,

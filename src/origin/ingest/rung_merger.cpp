@@ -170,6 +170,7 @@ std::optional<RungMerger::Resumption> RungMerger::resume() {
   if (!keyframe || !layout_ || !worked_ || !is_on_air() || std::ranges::any_of(held_, needs_another))
     return std::nullopt;
   transcoded_ = {};
+  lapses_ = 0;
   Resumption resumption{tables_of_work()};
   for (const Held& each : passed) append(resumption.packets, each.bytes);
   for (const Held& each : held_) {
