@@ -149,7 +149,7 @@ class Export {
                                   ? Result<>{}
                                   : write(aside_[unit.track - 1], writers[unit.track - 1].pack(unit));
                      }};
-    return remux_.play(std::bind_front(&GapFiller::add, &filler));
+    return remux_.play(std::bind_front(&GapFiller::add, &filler)).and_then([&] { return filler.finish(); });
   }
 
   Result<> write_ts(const Path& draft) const {

@@ -1,5 +1,7 @@
 #include "origin/export/gap_filler.h"
 
+#include "media/audio_frame.h"
+
 namespace mixcast {
 namespace {
 
@@ -7,6 +9,17 @@ namespace {
 constexpr std::int64_t kMostAhead = kTsTicksPerSecond * 45 / 1000;
 // Timestamps that follow a burst of arrivals make up for a gap with so much overlap.
 constexpr std::int64_t kMostBehind = kTsTicksPerSecond / 2;
+// They take up to so long for that, and so many units outlast it.
+constexpr std::int64_t kLookahead = 2 * kTsTicksPerSecond;
+constexpr std::size_t kHeldUnits = 2048;
+
+// What rounding to ticks adds to a frame's length. At 44.1 kHz that is a third of a second in an hour.
+double rounding_of(const Remux::Unit& unit) {
+  const AudioFrameHeader header = read_adts_header(unit.bytes);
+  if (header.state != AudioFrameHeader::State::kValid) return 0;
+  return static_cast<double>(header.ticks() * header.sample_rate - header.samples * kTsTicksPerSecond) /
+         header.sample_rate;
+}
 
 }  // namespace
 
@@ -19,11 +32,35 @@ GapFiller::GapFiller(const Remux& remux, Ends ends, Remux::Visitor visit)
 }
 
 Result<> GapFiller::add(const Remux::Unit& unit) {
-  const auto sound = sounds_.find(unit.track);
-  const Result<> filled = sound != sounds_.end()                 ? fill_before(unit, sound->second)
-                          : unit.group && ends_ == Ends::kFilled ? follow_picture(unit)
-                                                                 : Result<>{};
-  return filled.and_then([&] { return visit_(unit); });
+  held_.push_back(unit);
+  return pass_on(kHeldUnits);
+}
+
+Result<> GapFiller::pass_on(std::size_t most_held) {
+  for (; held_.size() > most_held; held_.pop_front()) {
+    const Remux::Unit& unit = held_.front();
+    const auto sound = sounds_.find(unit.track);
+    const Result<> filled = sound != sounds_.end()                 ? fill_before(unit, sound->second)
+                            : unit.group && ends_ == Ends::kFilled ? follow_picture(unit)
+                                                                   : Result<>{};
+    if (auto visited = filled.and_then([&] { return visit_(unit); }); !visited) return visited;
+  }
+  return {};
+}
+
+// The least by which that frame, or one soon after it, would play early.
+std::int64_t GapFiller::lasting_lead(const Remux::Unit& unit, const Sound& sound) const {
+  const std::int64_t now = unit.dts + unit.shift;
+  auto least = static_cast<std::int64_t>(sound.ahead);
+  std::int64_t heard = now - least;
+  for (const Remux::Unit& each : held_) {
+    if (each.track != unit.track) continue;
+    const std::int64_t time = each.dts + each.shift;
+    if (least <= kMostAhead || time > now + kLookahead) break;
+    least = std::min(least, time - heard);
+    heard += each.duration;
+  }
+  return least;
 }
 
 Result<> GapFiller::follow_picture(const Remux::Unit& picture) {
@@ -51,14 +88,14 @@ Result<> GapFiller::fill_before(const Remux::Unit& unit, Sound& sound) {
   if (auto silence = silence_like(unit.stream(), unit.bytes)) sound.silence = std::move(silence);
   if (sound.last && sound.silence) {
     const std::int64_t frame = sound.silence->ticks;
-    if (const std::int64_t gap = time - sound.end; 2 * std::abs(gap) >= frame)
-      sound.ahead = std::max(sound.ahead + gap, -kMostBehind);
+    sound.ahead = std::max<double>(sound.ahead + static_cast<double>(time - sound.end), -kMostBehind);
+    const std::int64_t lead = lasting_lead(unit, sound);
     // Earlier gaps may need more frames than this one has room for, so they move closer together.
     const std::int64_t from = std::max(*sound.last, sound.end - frame);
-    const std::int64_t count = sound.ahead <= kMostAhead ? 0
-                                                         : std::min((sound.ahead + frame / 2) / frame,
-                                                                    2 * (time - from) / frame - 1);
-    for (std::int64_t each = 1; each <= count; ++each, sound.ahead -= frame) {
+    const std::int64_t count =
+        lead <= kMostAhead ? 0 : std::min((lead + frame / 2) / frame, 2 * (time - from) / frame - 1);
+    for (std::int64_t each = 1; each <= count; ++each) {
+      sound.ahead -= static_cast<double>(frame);
       if (auto written = write_silence(unit.track, from + (time - from) * each / (count + 1)); !written)
         return written;
     }
@@ -66,6 +103,7 @@ Result<> GapFiller::fill_before(const Remux::Unit& unit, Sound& sound) {
   ++sound.units;
   sound.last = time;
   sound.end = time + unit.duration;
+  sound.ahead += rounding_of(unit);
   sound.is_silent = false;
   return {};
 }
@@ -76,6 +114,7 @@ Result<> GapFiller::write_silence(std::size_t track, std::int64_t time) {
   unit.bytes = sound.silence->frame;
   sound.last = time;
   sound.end = time + sound.silence->ticks;
+  sound.ahead += rounding_of(unit);
   sound.is_silent = true;
   return visit_(unit);
 }

@@ -1,12 +1,15 @@
 #pragma once
 
+#include <deque>
+
 #include "media/silence.h"
 #include "origin/export/remux.h"
 
 namespace mixcast {
 
 // Browsers play a track's frames of sound back to back, whatever their timestamps. So this puts silent frames
-// into each gap, and the sound behind it stays with its picture.
+// into each gap, and the sound behind it stays with its picture. Timestamps that soon make up for a long step
+// are only uneven, and have no gap.
 class GapFiller {
  public:
   enum class Ends {
@@ -17,6 +20,8 @@ class GapFiller {
   GapFiller(const Remux& remux, Ends ends, Remux::Visitor visit);
 
   Result<> add(const Remux::Unit& unit);
+  // After the last unit.
+  Result<> finish() { return pass_on(0); }
 
  private:
   struct Sound {
@@ -26,9 +31,11 @@ class GapFiller {
     std::optional<std::int64_t> last;  // When the latest frame begins, on the timeline.
     std::int64_t end = 0;
     bool is_silent = false;
-    std::int64_t ahead = 0;  // So early it plays after gaps that were too short to fill.
+    double ahead = 0;  // Played back to back, its frames are over so many ticks before `end`.
   };
 
+  Result<> pass_on(std::size_t most_held);
+  [[nodiscard]] std::int64_t lasting_lead(const Remux::Unit& unit, const Sound& sound) const;
   Result<> follow_picture(const Remux::Unit& picture);
   Result<> fill_before(const Remux::Unit& unit, Sound& sound);
   Result<> write_silence(std::size_t track, std::int64_t time);
@@ -36,6 +43,7 @@ class GapFiller {
   const Remux& remux_;
   Ends ends_;
   Remux::Visitor visit_;
+  std::deque<Remux::Unit> held_;
   std::map<std::size_t, Sound> sounds_;  // By track.
 };
 
