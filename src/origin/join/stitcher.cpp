@@ -1,7 +1,10 @@
 #include "origin/join/stitcher.h"
 
+#include <ranges>
+
 #include "media/restamp.h"
 #include "origin/join/gap_cut.h"
+#include "origin/join/rung_cut.h"
 
 namespace mixcast::joiner {
 namespace {
@@ -44,7 +47,9 @@ void Stitcher::cut_tracks(Surroundings old_input, Surroundings new_input, std::i
   const ElementaryStream* video = tables_.first(ElementaryStream::Kind::kVideo);
   const bool at_gap = video != nullptr && resumes_at_seam(video->pid, new_input);
   for (const int pid : pids) {
-    const AudioCut cut = cut_audio(pid, old_input, new_input, offset, written[pid], at_gap);
+    AudioCut cut = cut_audio(pid, old_input, new_input, offset, written[pid], at_gap);
+    if (cut.verdict == AudioCut::Verdict::kUnproved)
+      cut = cut_rung(pid, old_input, new_input, offset, written[pid]).value_or(cut);
     if (cut.verdict == AudioCut::Verdict::kUnproved) unproved_.insert(held_.back().born);
     if (cut.verdict == AudioCut::Verdict::kLostInBoth) losses_.insert(held_.back().born);
     drop_last(pid, cut.dropped);
@@ -55,6 +60,37 @@ void Stitcher::cut_tracks(Surroundings old_input, Surroundings new_input, std::i
     append(clip, cut.new_lead, shift_);
     written_[pid] = static_cast<std::int64_t>(cut.new_lead.size() / kTsPacketBytes - cut.skipped);
   }
+}
+
+std::optional<AudioCut> Stitcher::cut_rung(int pid, Surroundings old_input, Surroundings new_input,
+                                           std::int64_t offset, std::int64_t written) const {
+  const ElementaryStream* stream = tables_.find(pid);
+  const ElementaryStream* main = tables_.first(ElementaryStream::Kind::kVideo);
+  if (stream == nullptr || main == nullptr || stream->kind() != ElementaryStream::Kind::kVideo)
+    return std::nullopt;
+  return cut_resuming_rung({pid, main->pid, offset, written, latest_picture(pid, main->pid)}, old_input,
+                           new_input);
+}
+
+std::optional<std::int64_t> Stitcher::latest_picture(int pid, int main_pid) const {
+  std::optional<std::int64_t> latest;
+  std::optional<std::int64_t> later;
+  for (const Held& clip : held_ | std::views::reverse) {
+    for (std::size_t index = clip.shifts.size(); index-- > 0;) {
+      const TsPacket packet{ByteView{clip.media}.subspan(index * kTsPacketBytes, kTsPacketBytes)};
+      const auto dts = packet.dts();
+      if (!dts || (packet.pid() != pid && packet.pid() != main_pid)) continue;
+      const std::int64_t time = *dts + clip.shifts[index] - shift_;
+      if (packet.pid() == pid) {
+        latest = latest.value_or(time);
+        continue;
+      }
+      if (later && ticks_between(time, *later) < 0) return std::nullopt;
+      if (latest) return ticks_between(time, *latest) <= kFurthestCut ? latest : std::nullopt;
+      later = time;
+    }
+  }
+  return std::nullopt;
 }
 
 std::set<int> Stitcher::side_tracks(Surroundings input) const {

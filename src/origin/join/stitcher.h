@@ -46,6 +46,10 @@ class Stitcher {
 
   [[nodiscard]] Bytes read(std::span<const Clip> clips) const;
   void cut_tracks(Surroundings old_input, Surroundings new_input, std::int64_t offset);
+  [[nodiscard]] std::optional<AudioCut> cut_rung(int pid, Surroundings old_input, Surroundings new_input,
+                                                 std::int64_t offset, std::int64_t written) const;
+  // The rung's last picture since the main video's timestamps began, by this input's.
+  [[nodiscard]] std::optional<std::int64_t> latest_picture(int pid, int main_pid) const;
   Result<> pass_on(std::size_t most_held);
   [[nodiscard]] std::set<int> side_tracks(Surroundings input) const;
   void append_cues(Held& clip, const TsPacket& packet);
