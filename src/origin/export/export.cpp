@@ -7,6 +7,7 @@
 #include <fstream>
 #include <sstream>
 
+#include "media/opus_layout.h"
 #include "origin/export/draft_file.h"
 #include "origin/export/gap_filler.h"
 #include "origin/export/ts_writer.h"
@@ -74,14 +75,47 @@ struct ListedPacket {
   }
 };
 
+// A track in scratch files, by opus_layout(), since FFmpeg keeps to the first layout of an input.
+struct ScratchTrack {
+  Fd file;
+  TsWriter writer;
+};
+using Layouts = std::map<int, ScratchTrack>;
+
 // Why the track cannot be copied into that file as it is.
-std::optional<std::string> why_encoded_anew(const Track& track, const Path& file) {
-  if (track.aac_formats.size() > 1) return "the sound changes its sampling rate or channels";
+std::optional<std::string> why_encoded_anew(const Track& track, const Layouts& layouts, const Path& file) {
+  if (track.aac_formats.size() > 1 || layouts.size() > 1)
+    return "the sound changes its sampling rate or channels";
   const std::string codec = track.stream.codec();
   const bool mov = file.extension() == ".mov";
   if ((codec == "AAC in LATM" && (mov || file.extension() == ".mp4")) || (codec == "Opus" && mov))
     return fmt::format("{} cannot hold {}", file.extension().string(), codec);
   return std::nullopt;
+}
+
+Words aac_encoder(std::size_t output, int rate, int channels) {
+  const auto flag = [&](const char* name) { return fmt::format("-{}:{}", name, output); };
+  return {flag("c"), "aac", flag("b"), fmt::format("{}k", 96 * channels), flag("ar"), std::to_string(rate)};
+}
+
+// Makes one track of the inputs from `first` on, with enough channels for each.
+Words merge_layouts(const Track& track, const Layouts& layouts, std::size_t first, std::size_t output) {
+  int most = 0;
+  // The higher codes give each channel an Opus stream of its own.
+  for (const auto& [layout, part] : layouts) most = std::max(most, layout & 15);
+  const int channels = most <= 2 ? 2 : most <= 6 ? 6 : 8;
+  std::string graph;
+  std::string parts;
+  for (std::size_t input = first; input < first + layouts.size(); ++input) {
+    // `ainterleave` writes microseconds, whatever its time base.
+    graph += fmt::format("[{0}:a]aformat=channel_layouts={1}c,asettb=AVTB[part{0}];", input, channels);
+    parts += fmt::format("[part{}]", input);
+  }
+  graph += fmt::format("{}ainterleave={}[all{}]", parts, layouts.size(), output);
+  Words words = aac_encoder(output, 48'000, channels);
+  words.insert(words.end(), {"-filter_complex", graph, "-map", fmt::format("[all{}]", output),
+                             fmt::format("-metadata:s:{}", output), "language=" + track.stream.language()});
+  return words;
 }
 
 // FFmpeg would keep to the first frame's format. This is the best of all that the track has, and at least
@@ -97,8 +131,7 @@ Words encode_anew(const Track& track, std::size_t output) {
     channels = std::max(channels, layout == 7 ? 8 : layout);
   }
   const auto flag = [&](const char* name) { return fmt::format("-{}:{}", name, output); };
-  Words words{flag("c"),           "aac", flag("b"), fmt::format("{}k", 96 * channels), flag("ar"),
-              std::to_string(rate)};
+  Words words = aac_encoder(output, rate, channels);
   if (channels > 2)
     words.insert(words.end(), {flag("ac"), std::to_string(channels)});
   else  // Only ADTS headers are read, so there may be more.
@@ -134,20 +167,23 @@ class Export {
     return {};
   }
 
-  Result<> set_aside() {
-    std::vector<TsWriter> writers;
-    for (std::size_t track = 1; track < remux_.tracks().size(); ++track) {
+  Result<> set_aside(const Remux::Unit& unit) {
+    Layouts& layouts = aside_[unit.track];
+    const int layout = opus_layout(unit.stream());
+    if (!layouts.contains(layout)) {
       auto file = scratch_file_beside(file_);
       if (!file) return fail("{}", file.error());
-      aside_.push_back(std::move(*file));
-      writers.emplace_back(remux_, std::vector{track});
+      layouts.emplace(layout, ScratchTrack{std::move(*file), {remux_, {unit.track}}});
     }
-    if (aside_.empty()) return {};
+    auto& [file, writer] = layouts.at(layout);
+    return write(file, writer.pack(unit));
+  }
+
+  Result<> set_aside() {
+    if (remux_.tracks().size() == 1) return {};
     GapFiller filler{remux_, GapFiller::Ends::kOpen, [&](const Remux::Unit& unit) {
                        frames_[unit.track] += unit.stamped || !unit.group ? 1 : 0;
-                       return unit.track == 0
-                                  ? Result<>{}
-                                  : write(aside_[unit.track - 1], writers[unit.track - 1].pack(unit));
+                       return unit.track == 0 ? Result<>{} : set_aside(unit);
                      }};
     return remux_.play(std::bind_front(&GapFiller::add, &filler)).and_then([&] { return filler.finish(); });
   }
@@ -178,22 +214,27 @@ class Export {
     if (!exited_well || complaints.tell_of_io_error())
       return fail("FFmpeg could not write {}: {}", file_.string(), complaints.reason());
     // Sound that is encoded anew has other frames, so no count shows what it has lost.
-    if (encodes_ && !complaints.own.empty()) omissions_.push_back("FFmpeg says: " + complaints.own.front());
+    if (!encoded_.empty() && !complaints.own.empty())
+      omissions_.push_back("FFmpeg says: " + complaints.own.front());
     return played;
   }
 
   Words command(const Path& draft) {
     Words inputs{"ffmpeg", "-nostdin", "-loglevel", "level+error", "-copyts", "-f", "mpegts", "-i", "pipe:0"};
     Words outputs{"-map", "0", "-c", "copy", "-avoid_negative_ts", "make_zero"};
-    for (std::size_t input = 1; input <= aside_.size(); ++input) {
-      const Track& track = remux_.tracks()[input];
-      inputs.insert(inputs.end(), {"-f", "mpegts", "-i", "file:" + path_of(aside_[input - 1])});
-      outputs.insert(outputs.end(), {"-map", std::to_string(input)});
-      const auto why = why_encoded_anew(track, file_);
+    for (std::size_t count = 1; const auto& [index, layouts] : aside_) {
+      const Track& track = remux_.tracks()[index];
+      const std::size_t input = std::exchange(count, count + layouts.size());
+      for (const auto& [layout, part] : layouts)
+        inputs.insert(inputs.end(), {"-f", "mpegts", "-i", "file:" + path_of(part.file)});
+      if (layouts.size() == 1) outputs.insert(outputs.end(), {"-map", std::to_string(input)});
+      const auto why = why_encoded_anew(track, layouts, file_);
       if (!why) continue;
       inform(*why + ", so it is encoded anew");
-      encodes_ = true;
-      std::ranges::copy(encode_anew(track, input), std::back_inserter(outputs));
+      encoded_.insert(index);
+      std::ranges::copy(
+          layouts.size() == 1 ? encode_anew(track, index) : merge_layouts(track, layouts, input, index),
+          std::back_inserter(outputs));
     }
     // With its index first, the file plays from a web host before all of it has come.
     if (file_.extension() != ".mkv") outputs.insert(outputs.end(), {"-movflags", "+faststart"});
@@ -232,7 +273,7 @@ class Export {
     for (std::size_t index = 0; index < remux_.tracks().size(); ++index) {
       const Track& track = remux_.tracks()[index];
       const std::int64_t frames = std::max(track.stamped, frames_[index]);
-      if (packets[index] >= (why_encoded_anew(track, file_) ? 1 : frames)) continue;
+      if (packets[index] >= (encoded_.contains(index) ? 1 : frames)) continue;
       omissions_.push_back(fmt::format("FFmpeg left out {} of {} frames of track {} ({})",
                                        frames - packets[index], frames, index + 1, track.stream.codec()));
     }
@@ -241,9 +282,9 @@ class Export {
 
   const Remux& remux_;
   Path file_;
-  std::vector<Fd> aside_;                       // For each track but the first.
+  std::map<std::size_t, Layouts> aside_;        // For each track but the first.
   std::map<std::size_t, std::int64_t> frames_;  // By track, with the silent ones.
-  bool encodes_ = false;
+  std::set<std::size_t> encoded_;               // The tracks that are encoded anew.
   Omissions omissions_;
 };
 

@@ -5,6 +5,7 @@
 
 #include <numeric>
 
+#include "media/opus_layout.h"
 #include "media/pes_writer.h"
 #include "media/restamp.h"
 
@@ -60,7 +61,9 @@ TsWriter::TsWriter(const Remux& remux) : TsWriter(remux, all_tracks(remux)) {}
 
 void TsWriter::announce(const Remux::Unit& unit) {
   ElementaryStream& listed = streams_[std::ranges::find(tracks_, unit.track) - tracks_.begin()];
-  if (!remux_.tracks()[unit.track].codec_change || unit.stream().codec() == listed.codec()) return;
+  const bool keeps_codec =
+      !remux_.tracks()[unit.track].codec_change || unit.stream().codec() == listed.codec();
+  if (keeps_codec && opus_layout(unit.stream()) == opus_layout(listed)) return;
   listed = unit.stream();
   ++version_;
   tables_are_due_ = true;

@@ -12,7 +12,7 @@ class TsWriter {
   // With all.
   explicit TsWriter(const Remux& remux);
 
-  // Lists the codec of that coming unit from now on.
+  // Lists the codec of that coming unit, and the channels of Opus, from now on.
   void announce(const Remux::Unit& unit);
   // Empty for a unit of another track.
   [[nodiscard]] Bytes pack(const Remux::Unit& unit);

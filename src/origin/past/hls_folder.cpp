@@ -4,6 +4,7 @@
 
 #include "base/crypto/crypto.h"
 #include "media/chunker.h"
+#include "media/opus_layout.h"
 #include "platform/os/pipe.h"
 
 namespace mixcast::past {
@@ -65,7 +66,8 @@ void HlsFolder::append_waiting(std::int64_t until) {
 // discontinuity.
 bool HlsFolder::admits(const Remux::Unit& unit) {
   const bool is_aac = unit.stream().syntax() == ElementaryStream::Syntax::kAdts && unit.bytes.size() > 3;
-  const Format format{{unit.stream().codec(), is_aac ? aac_format(unit.bytes) : 0}, chunks_.size()};
+  const Format format{{unit.stream().codec(), is_aac ? aac_format(unit.bytes) : opus_layout(unit.stream())},
+                      chunks_.size()};
   Format& last = formats_.try_emplace(unit.track, format).first->second;
   if (last.code != format.code && last.chunk == format.chunk) return false;
   open_.follows_skip |= std::exchange(last, format).code != format.code;

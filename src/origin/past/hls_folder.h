@@ -23,7 +23,7 @@ class HlsFolder {
 
  private:
   struct Format {
-    std::pair<std::string, int> code;  // The codec, and the format of AAC.
+    std::pair<std::string, int> code;  // The codec, and the format of AAC or Opus.
     std::size_t chunk = 0;             // The latest that has it.
   };
 

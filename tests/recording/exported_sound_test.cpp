@@ -1,0 +1,87 @@
+// Sound whose timestamps are uneven, or whose format changes.
+
+#include "base/random.h"
+#include "media/restamp.h"
+#include "origin/past/site_export.h"
+#include "tests/recording/encoders.h"
+
+namespace mixcast::testing::encoders {
+namespace {
+
+constexpr std::int64_t kTicksPerMs = kTsTicksPerSecond / 1000;
+
+// `error_ms` gets the number of each frame of sound.
+Bytes misdated(ByteView clip, const std::function<std::int64_t(int)>& error_ms) {
+  return edited(clip, kSoundPid, [&](int frame, ByteSpan packet) {
+    shift_timestamps(packet, error_ms(frame) * kTicksPerMs);
+    return true;
+  });
+}
+
+// With its frames back to back, as a browser plays them, unless `resampling` says otherwise.
+double seconds_in_mp4(const std::vector<Bytes>& connections, const std::string& resampling = "1000") {
+  const Scratch scratch;
+  EXPECT_EQ(export_recording(event_of(connections), scratch / "all.mp4").value(), Omissions{});
+  const Bytes samples =
+      filter("ffmpeg -v error -xerror -i /dev/stdin -ac 1 -af aresample=" + resampling + " -f u8 -",
+             contents(scratch / "all.mp4"));
+  return static_cast<double>(samples.size()) / 1000;
+}
+
+std::vector<Bytes> descriptors_of_sound(ByteView stream) {
+  std::vector<Bytes> all;
+  ProgramTables tables;
+  for (const TsPacket packet : ts_packets(stream)) {
+    tables.observe(packet);
+    const ElementaryStream* sound = tables.first(ElementaryStream::Kind::kAudio);
+    if (sound != nullptr && (all.empty() || all.back() != sound->descriptors))
+      all.push_back(sound->descriptors);
+  }
+  return all;
+}
+
+Bytes opus(int channels) { return encoder({48}, {"eng"}, fmt::format("-c:a libopus -ac {}", channels)); }
+
+TEST(ExportedSound, JitteringTimestampsAddNoSilence) {
+  const Bytes clip = encoder({48}, {"eng"}, "-t 20");
+  const double whole = seconds_in_mp4({clip});
+  for (const int most_ms : {8, 10}) {
+    Random random(most_ms);
+    const auto error_ms = [&](int) { return static_cast<int>(random.below(2 * most_ms + 1)) - most_ms; };
+    EXPECT_NEAR(seconds_in_mp4({misdated(clip, error_ms)}), whole, 0.015) << most_ms;
+  }
+}
+
+TEST(ExportedSound, TimestampsThatLeapAndSlowlyReturnAddNoSilence) {
+  const Bytes clip = encoder({48}, {"eng"});
+  for (const int leap_ms : {15, 200}) {
+    const auto error_ms = [&](int frame) { return frame < 120 ? leap_ms * ((120 - frame) % 20) / 20 : 0; };
+    EXPECT_NEAR(seconds_in_mp4({misdated(clip, error_ms)}), seconds_in_mp4({clip}), 0.015) << leap_ms;
+  }
+}
+
+TEST(ExportedSound, ShortGapsAreFilledOnceTheyAddUp) {
+  const Bytes clip = encoder({48}, {"eng"});
+  const auto error_ms = [](int frame) { return 3 * std::min(frame, 100); };
+  EXPECT_NEAR(seconds_in_mp4({misdated(clip, error_ms)}), seconds_in_mp4({clip}) + 0.3, 0.046);
+}
+
+TEST(ExportedSound, AnMp4HasAllOfOpusThatChangesItsChannels) {
+  EXPECT_NEAR(seconds_in_mp4({opus(2), opus(6), opus(2)}, "1000:async=1"), 9.1, 0.15);
+  EXPECT_NEAR(seconds_in_mp4({opus(8), opus(1), opus(6)}), 9.1, 0.15);
+}
+
+TEST(ExportedSound, TablesFollowOpusThatChangesItsChannels) {
+  const std::vector connections{opus(2), opus(6)};
+  const std::vector<Bytes> sent = descriptors_of_sound(join({connections[0], connections[1]}));
+  EXPECT_EQ(descriptors_of_sound(Exported{event_of(connections)}.file), sent);
+
+  const Scratch scratch;
+  ASSERT_EQ(past::export_site(event_of(connections), scratch / "site"), Omissions{});
+  const Bytes playlist = contents(scratch / "site/r0/live.m3u8");
+  EXPECT_THAT((std::string{playlist.begin(), playlist.end()}), ::testing::HasSubstr("DISCONTINUITY\n"));
+  EXPECT_EQ(descriptors_of_sound(contents(scratch / "site/r0/6.ts")), std::vector<Bytes>{sent.back()});
+}
+
+}  // namespace
+}  // namespace mixcast::testing::encoders
