@@ -6,7 +6,7 @@
 
 **Cause.** `GapFiller` added up only steps that were off by half a frame or more, and ignored the small ones that made up for them. For the same reason it never filled many short gaps.
 
-**Fix.** Every step counts, with AAC's exact frame length. Silence is added only if the sound would stay over 45 ms early for the next 2 s, so a stall that a burst makes up for gets none.
+**Fix.** Every step counts, with each frame's exact length. Silence is added only if the sound would stay over 45 ms early for the next 2 s, so a stall that a burst makes up for gets none.
 
 **Costs.** An export holds 2,048 more frames in memory. Sound whose clock is slower than its timestamps now gets two silent frames whenever it is 45 ms early: every 7 minutes at 100 ppm (computed). Before, it drifted.
 

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "media/audio_frame.h"
+#include "media/opus_layout.h"
 
 namespace mixcast {
 namespace {
@@ -16,10 +17,7 @@ bool is_mpeg_audio(const ElementaryStream& track) { return track.type == 3 || tr
 
 // More channels take several Opus streams in each packet.
 bool is_one_opus_stream(const ElementaryStream& track) {
-  return std::ranges::any_of(std::array<std::uint8_t, 2>{1, 2}, [&](std::uint8_t channels) {
-    return !std::ranges::search(track.descriptors, std::array<std::uint8_t, 4>{0x7f, 2, 0x80, channels})
-                .empty();
-  });
+  return opus_layout(track) == 1 || opus_layout(track) == 2;
 }
 
 }  // namespace

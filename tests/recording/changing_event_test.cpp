@@ -35,7 +35,7 @@ void expect_sound_in_step(const Remux& remux, GapFiller::Ends ends) {
                                          : silence_like(remux.tracks()[unit.track].stream, unit.bytes)->ticks;
                      return Result<>{};
                    }};
-  ASSERT_TRUE(remux.play(std::bind_front(&GapFiller::add, &filler)));
+  ASSERT_TRUE(filler.play());
   EXPECT_LE(worst, kTsTicksPerSecond * 45 / 1000);
 }
 

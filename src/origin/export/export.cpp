@@ -185,7 +185,7 @@ class Export {
                        frames_[unit.track] += unit.stamped || !unit.group ? 1 : 0;
                        return unit.track == 0 ? Result<>{} : set_aside(unit);
                      }};
-    return remux_.play(std::bind_front(&GapFiller::add, &filler)).and_then([&] { return filler.finish(); });
+    return filler.play();
   }
 
   Result<> write_ts(const Path& draft) const {

@@ -15,10 +15,13 @@ constexpr std::size_t kHeldUnits = 2048;
 
 // What rounding to ticks adds to a frame's length. At 44.1 kHz that is a third of a second in an hour.
 double rounding_of(const Remux::Unit& unit) {
-  const AudioFrameHeader header = read_adts_header(unit.bytes);
-  if (header.state != AudioFrameHeader::State::kValid) return 0;
-  return static_cast<double>(header.ticks() * header.sample_rate - header.samples * kTsTicksPerSecond) /
-         header.sample_rate;
+  std::vector frames{read_adts_header(unit.bytes)};
+  if (frames[0].state != AudioFrameHeader::State::kValid) frames = whole_frames_in(unit.bytes);
+  double sum = 0;
+  for (const AudioFrameHeader& each : frames)
+    sum += static_cast<double>(each.ticks() * each.sample_rate - each.samples * kTsTicksPerSecond) /
+           each.sample_rate;
+  return sum;
 }
 
 }  // namespace
@@ -31,9 +34,12 @@ GapFiller::GapFiller(const Remux& remux, Ends ends, Remux::Visitor visit)
   }
 }
 
-Result<> GapFiller::add(const Remux::Unit& unit) {
-  held_.push_back(unit);
-  return pass_on(kHeldUnits);
+Result<> GapFiller::play() {
+  const auto add = [&](const Remux::Unit& unit) {
+    held_.push_back(unit);
+    return pass_on(kHeldUnits);
+  };
+  return remux_.play(add).and_then([&] { return pass_on(0); });
 }
 
 Result<> GapFiller::pass_on(std::size_t most_held) {

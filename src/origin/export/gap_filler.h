@@ -19,9 +19,8 @@ class GapFiller {
 
   GapFiller(const Remux& remux, Ends ends, Remux::Visitor visit);
 
-  Result<> add(const Remux::Unit& unit);
-  // After the last unit.
-  Result<> finish() { return pass_on(0); }
+  // Visits all units, and the silence among them.
+  Result<> play();
 
  private:
   struct Sound {

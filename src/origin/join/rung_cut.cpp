@@ -16,7 +16,7 @@ struct Connection {
     std::size_t first = 0;
     const auto read = [&](ByteView media, bool is_after) {
       for (const TsPacket packet : ts_packets(media)) {
-        packets += packet.pid() == rung.pid && !packet.payload().empty() ? 1 : 0;
+        packets += static_cast<std::size_t>(packet.pid() == rung.pid && !packet.payload().empty());
         const auto time = packet.dts();
         // The earlier connection's last pictures may come late.
         if (time && now && packet.pid() == rung.pid && ticks_between(*now, *time) > kFurthestCut)

@@ -31,10 +31,7 @@ class SiteExport {
 
   Result<> run() {
     GapFiller filler{remux_, GapFiller::Ends::kFilled, std::bind_front(&SiteExport::add, this)};
-    return remux_.play(std::bind_front(&GapFiller::add, &filler))
-        .and_then([&] { return filler.finish(); })
-        .and_then([&] { return write_playlists(); })
-        .and_then([&] { return write_page(); });
+    return filler.play().and_then([&] { return write_playlists(); }).and_then([&] { return write_page(); });
   }
 
  private:
