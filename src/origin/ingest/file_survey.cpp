@@ -21,11 +21,13 @@ constexpr const char* kHeaders =
     "is_avc,has_b_frames,channels,channel_layout,start_time,extradata:stream_disposition=attached_pic:"
     "stream_side_data=rotation";
 constexpr const char* kPackets =
-    "-of compact -show_entries packet=stream_index,pts_time,pos,flags:packet_side_data=side_data_type";
+    "-of compact -show_entries "
+    "packet=stream_index,pts_time,dts_time,pos,flags:packet_side_data=side_data_type";
 // `nobuffer` keeps nothing in memory, but only the demuxers of MPEG's streams then go back to the start.
 constexpr const char* kDeepProbe = "-fflags +nobuffer -probesize 1P -analyzeduration 1T ";
 constexpr const char* kProbeInMemory = "-probesize 500M -analyzeduration 1T ";
 constexpr double kLeastDistortion = 0.02;
+constexpr int kMostStepsBackAtJoins = 8;
 
 void probe(const std::string& url, const std::string& options, const std::function<void(std::string)>& visit,
            int input = STDIN_FILENO) {
@@ -89,6 +91,8 @@ struct Packets {
   std::int64_t first_byte = 0;
   int hidden = 0;
   bool change_format = false;
+  std::optional<double> dts_s;
+  int steps_back = 0;
 };
 using PacketsByTrack = std::map<int, Packets>;
 
@@ -110,6 +114,8 @@ PacketsByTrack read_packets(const std::string& url, const std::string& options) 
     else if (!track.start_s)
       track.start_s = number_after(line, "|pts_time=");
     track.change_format |= has(line, "New Extradata");
+    if (const auto dts_s = number_after(line, "|dts_time="))
+      track.steps_back += static_cast<int>(dts_s < std::exchange(track.dts_s, dts_s));
   });
   return tracks;
 }
@@ -199,6 +205,9 @@ void add_tracks(const Json& streams, const PacketsByTrack& packets, FileSurvey& 
     track->first_byte = shown.first_byte;
     track->hidden_packets = shown.hidden;
     track->needs_container |= shown.change_format;
+    // Matroska has no DTS. FFmpeg guesses it by the first pictures' order, and spoils each PTS that is less.
+    track->needs_container |=
+        survey.lacks_dts && track->type == "video" && shown.steps_back > kMostStepsBackAtJoins;
   }
 }
 
@@ -209,7 +218,9 @@ FileSurvey survey_file(const std::string& path, const std::vector<int>& programs
   const std::string url = "file:" + path;
   Json file = read_headers(url, "");
   const std::string format = file.value("/format/format_name"_json_pointer, "");
-  FileSurvey survey{.lacks_pts = format == "avi", .is_mpeg = format == "mpegts" || format == "mpeg"};
+  FileSurvey survey{.lacks_pts = format == "avi",
+                    .lacks_dts = format.starts_with("matroska"),
+                    .is_mpeg = format == "mpegts" || format == "mpeg"};
   if (file["streams"].empty()) return survey;
   before_long_read();
   const Pitfalls pitfalls = format == "mpegts" ? find_pitfalls(path, programs) : Pitfalls{};
@@ -222,8 +233,8 @@ FileSurvey survey_file(const std::string& path, const std::vector<int>& programs
     survey.input_options = survey.is_mpeg ? kDeepProbe : kProbeInMemory;
     file = survey.is_mpeg ? whole : read_headers(url, kProbeInMemory);
   }
-  // Only these have edit lists, or new headers in the middle.
-  const PacketsByTrack packets = format == "flv" || format.starts_with("mov")
+  // Only these have edit lists, new headers in the middle, or a DTS that is guessed.
+  const PacketsByTrack packets = survey.lacks_dts || format == "flv" || format.starts_with("mov")
                                      ? read_packets(url, survey.input_options)
                                      : read_first_packets(url, file["streams"]);
   add_tracks(file["streams"], packets, survey);

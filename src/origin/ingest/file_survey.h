@@ -33,6 +33,7 @@ struct FileSurvey {
   std::vector<Track> tracks;  // Without attachments and cover art. None if FFmpeg will refuse the file.
   std::vector<Program> programs;
   bool lacks_pts = false;
+  bool lacks_dts = false;
   bool is_mpeg = false;  // A transport or program stream, which may have been cut or joined anywhere.
   std::optional<std::string> codec_change;  // The first, in words.
   std::string input_options;                // FFmpeg needs them to find the same tracks.
