@@ -7,6 +7,7 @@ namespace {
 
 // Longer than a muxer gathers audio for, and shorter than the lead-in from which a rewound slice is made.
 constexpr std::int64_t kShortestAbsence = kTsTicksPerSecond / 2;
+constexpr int kStuffingPid = 0x1fff;
 
 }  // namespace
 
@@ -28,12 +29,15 @@ int SoundCopies::route(const TsPacket& packet) {
     track.step = step > 0 && step <= kTsTicksPerSecond ? step : 0;
     track.alone += track.step;
     if (pid == listed_pid) {
-      listed.stand_in.reset();
+      // If it was only late, the stand-in has played these frames.
+      const std::int64_t lateness =
+          listed.stand_in ? ticks_between(*dts, tracks_[*listed.stand_in].dts.value_or(*dts)) : 0;
+      if (lateness < kShortestAbsence / 5 || track.alone > 10 * kTsTicksPerSecond) listed.stand_in.reset();
     } else if (track.alone > std::max({kShortestAbsence, 2 * listed.step, listed.step + track.step})) {
       listed.stand_in = pid;
     }
   }
-  if (listed.stand_in.value_or(listed_pid) != pid) return pid;
+  if (listed.stand_in.value_or(listed_pid) != pid) return pid == listed_pid ? kStuffingPid : pid;
   for (const auto& [copy, original] : originals_) {
     if (original == listed_pid && !packet.payload().empty()) tracks_[copy].alone = 0;
   }

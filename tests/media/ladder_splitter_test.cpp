@@ -183,11 +183,21 @@ TEST(LadderSplitter, AnotherProgramsCopyStandsInWhileTheFirstProgramsSoundIsAway
       "-program st=0:st=2 -program st=1:st=3 ladder.ts");
   const Bytes whole = testing::contents(folder / "ladder.ts");
   Bytes stream;
+  Bytes late;
+  std::deque<std::pair<int, TsPacket>> delayed;
   for (int frames = 0; const TsPacket packet : ts_packets(whole)) {
     frames += packet.pid() == kFirstSoundPid && packet.starts_unit() ? 1 : 0;
     if (packet.pid() != kFirstSoundPid || frames < 30 || frames > 150)
       std::ranges::copy(packet.bytes(), std::back_inserter(stream));
+    if (packet.pid() == kFirstSoundPid && frames >= 30) {
+      delayed.emplace_back(frames + 60, packet);
+    } else {
+      std::ranges::copy(packet.bytes(), std::back_inserter(late));
+    }
+    for (; !delayed.empty() && delayed.front().first <= frames; delayed.pop_front())
+      std::ranges::copy(delayed.front().second.bytes(), std::back_inserter(late));
   }
+  EXPECT_TRUE(std::ranges::is_sorted(heard_in(Splitting{late}.watch({1})))) << "It is only late.";
   for (const Rung rung : {1, 2, 3}) {
     const std::vector<std::int64_t> all = heard_in(Splitting{whole}.watch({rung}));
     const std::vector<std::int64_t> heard = heard_in(Splitting{stream}.watch({rung}));
