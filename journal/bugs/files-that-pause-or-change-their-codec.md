@@ -10,4 +10,6 @@
 
 **What a review found.** The first pacer followed only the first program, and closed up a still of over 10 s. Each program now has a clock, and what FFmpeg leaves of a leap takes its time.
 
+**Still open.** Where timestamps begin again during a track's long pause, as in two joined files, FFmpeg still closes that pause up. The survey sees only the track's own step. Sending such a file as it is was not tried.
+
 **Test.** `product.files_as_shown`.

@@ -38,6 +38,7 @@ int SoundCopies::route(const TsPacket& packet) {
     }
   }
   if (listed.stand_in.value_or(listed_pid) != pid) return pid == listed_pid ? kStuffingPid : pid;
+  listed.alone = 0;
   for (const auto& [copy, original] : originals_) {
     if (original == listed_pid && !packet.payload().empty()) tracks_[copy].alone = 0;
   }

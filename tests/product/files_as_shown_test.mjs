@@ -4,7 +4,7 @@ import { chmodSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 
-import { MIXCAST, Show } from "./harness.mjs";
+import { knownIssue, MIXCAST, Show } from "./harness.mjs";
 import { succeeds } from "./pair.mjs";
 
 const PICTURES = "-f lavfi -i testsrc2=s=128x72";
@@ -196,6 +196,16 @@ test("a file takes its time", { concurrency: true }, (t) => {
     t.test("after its first program has ended", takes(12, `${PICTURES}:d=1 ${PICTURES}:d=12 -map 0 -map 1 ${CODECS} -program st=0 -program st=1 show.ts`)),
   ]);
 });
+
+test("sound that begins 12 s late in the second of two joined files keeps its place", () =>
+  Show.of(async (show) => {
+    const part = `${PICTURES} ${TONE} ${CODECS}`;
+    await joinParts(show, "ts", `${part} -t 4`, `${part} -t 13 -af aselect='gte(t,12.5)'`);
+    await send(show, "show.ts");
+    const [picture, sound] = await Promise.all(["v", "a"].map(async (track) => (await frames(show, "sent.ts", track)).at(-1).pts));
+    assert.ok(Math.abs(picture - sound) < 13 * 90_000);
+    await knownIssue(async () => assert.ok(Math.abs(picture - sound) < 9000, `${picture} and ${sound}`));
+  }));
 
 test("a change of codec in a program that is left out does no harm", () =>
   Show.of(async (show) => {
