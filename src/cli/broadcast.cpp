@@ -271,7 +271,8 @@ void add_broadcast_command(CLI::App& app) {
                       .run = [flags](const Report& report) { return run_broadcast(flags->options, report); },
                       .web = &flags->options.page.web,
                       .tcp_ports = [flags] { return tcp_ports(flags->options); },
-                      .outputs = {{"--events", &options.origin.events}}});
+                      .outputs = {{"--events", &options.origin.events}},
+                      .folder = &options.origin.data});
 }
 
 }  // namespace mixcast

@@ -45,11 +45,17 @@ Result<> check_expiry(const Role& role) {
 }
 
 // Without creating it.
-Result<> check_output(const std::string& flag, const Path& file) {
+Result<> check_output(const Role& role, const std::string& flag, const Path& file) {
   if (file.empty() || file == "-") return {};
   std::error_code ignored;
   if (std::filesystem::is_directory(file, ignored)) return fail("{}: {} is a folder", flag, file.string());
   const Path judged = std::filesystem::exists(file, ignored) ? file : file.parent_path() / ".";
+  const auto full = [&](const Path& path) {
+    return (std::filesystem::absolute(path, ignored) / "").lexically_normal().string();
+  };
+  if (role.folder != nullptr && !std::filesystem::exists(judged, ignored) &&
+      full(*role.folder).starts_with(full(judged)))
+    return {};
   if (::access(judged.c_str(), W_OK) != 0) return fail_errno("{}: cannot open {}", flag, file.string());
   return {};
 }
@@ -103,9 +109,9 @@ Result<> start(const std::string& name, const Role& role, const RoleFlags& flags
   if (!whole && !flags.check_only) warn(whole.error());
   if (flags.check_only) {
     for (const auto& [flag, file] : role.outputs) {
-      if (auto checked = check_output(flag, *file); !checked) return checked;
+      if (auto checked = check_output(role, flag, *file); !checked) return checked;
     }
-    return whole.and_then([&] { return check_output("--trace", flags.trace); })
+    return whole.and_then([&] { return check_output(role, "--trace", flags.trace); })
         .and_then([&] { return check_ports(role, flags); })
         .map([&] { inform(fmt::format("the settings for {} are good", name)); });
   }

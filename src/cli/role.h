@@ -25,6 +25,7 @@ struct Role {
       check_parts;                      // Optional: it fails `mixcast check`. The rest of the role can start.
   std::function<TcpPorts()> tcp_ports;  // Optional: all but those of --metrics and --web.
   std::map<std::string, const Path*> outputs;  // The files that it writes, by flag, besides --trace.
+  const Path* folder = nullptr;                // It makes this before it opens those.
 };
 
 // Gives the command what every role has: --config, --metrics, --log-json, --trace, a check, and a clean stop.

@@ -108,7 +108,8 @@ void add_origin_command(CLI::App& app) {
   add_events(command, flags->options.events);
   make_role(command, {.check = [flags] { return check_origin(*flags); },
                       .run = [flags](const Report& report) { return start_origin(*flags, report); },
-                      .outputs = {{"--events", &flags->options.events}}});
+                      .outputs = {{"--events", &flags->options.events}},
+                      .folder = &flags->options.data});
 }
 
 void add_view_command(CLI::App& app) {

@@ -1,7 +1,6 @@
 #include "edge/revocations.h"
 
 #include <fcntl.h>
-#include <sys/stat.h>
 
 #include <set>
 #include <sstream>
@@ -35,13 +34,16 @@ Result<> revoke_edge(const Path& data, const std::string& name) {
     return fail("at most {} edges can be revoked: remove those that have expired from {}",
                 tracking::kMaxRevokedEdges, path.string());
   const Fd file{::open(path.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0644)};
+  if (!file) return fail_errno("cannot write {}", path.string());
   const Fd folder{::open(data.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
   // The server may be another user, whom our umask would shut out. Only the file's owner can do this.
-  if (file) std::ignore = ::fchmod(file.get(), 0644);
+  std::error_code ignored;
+  std::filesystem::permissions(path, std::filesystem::perms{0044}, std::filesystem::perm_options::add,
+                               ignored);
   // A file that was edited by hand may not end its last line.
   const std::string line = "\n" + name + "\n";
-  if (!file || ::write(file.get(), line.data(), line.size()) != std::ssize(line) ||
-      ::fsync(file.get()) != 0 || ::fsync(folder.get()) != 0)
+  if (::write(file.get(), line.data(), line.size()) != std::ssize(line) || ::fsync(file.get()) != 0 ||
+      ::fsync(folder.get()) != 0)
     return fail_errno("cannot write {}", path.string());
   return {};
 }

@@ -18,6 +18,7 @@ test("files that cannot be written are named, and others are not created", () =>
       assert.match(await check(show, `${key} = "no/folder/log"`), new RegExp(`--${key}: cannot open`));
       assert.match(await check(show, "", `--${key}`, "."), /is a folder/);
       assert.equal(await check(show, `${key} = "no/folder/log"`, `--${key}`, "log"), "good");
+      assert.equal(await check(show, "", "--data", "new", `--${key}`, "new/log"), "good");
       assert.ok(!existsSync(join(show.folder, "log")));
     }
   }));
