@@ -46,7 +46,7 @@ class OneSeat : public testing::Test {
       guest.served += 100ms;
     std::array<std::uint8_t, kMaxDatagram> buffer{};
     while (const auto sent = guest.door.poll_transmit(now_, buffer)) {
-      if (trackers_down_) continue;
+      if (trackers_down_ || sent->to.port == unreachable_) continue;
       const auto all = std::get<SeatClaims>(decode({}, ByteView{buffer}.first(sent->size)).value());
       SeatAnswer answer{all.token};
       for (std::size_t i = 0; i < all.claims.size(); ++i) {
@@ -58,6 +58,7 @@ class OneSeat : public testing::Test {
   }
 
   Instant now_{1h};
+  int unreachable_ = -1;
   std::array<SeatRegistry, 2> registries_;
   std::deque<Guest> guests_;
   bool trackers_down_ = false;
@@ -108,6 +109,19 @@ TEST_F(OneSeat, ComesBackToItsHolderAfterAllTrackersHaveRestarted) {
   run_for(1min);
   EXPECT_EQ(first.served, 1min);
   EXPECT_LE(second.served, kSeatRenewal);
+}
+
+TEST_F(OneSeat, StaysWithItsHolderWhenOneTrackerHasRestartedAndTheOthersRefusalsAreLost) {
+  Guest& first = enter(1);
+  const Guest& second = enter(2);
+  run_for(17s);
+  registries_[0] = {};
+  unreachable_ = 1;
+  run_for(2s);
+  EXPECT_EQ(second.served, 0s);
+  first.asks = false;
+  run_for(5s);
+  EXPECT_GE(second.served, 3s);
 }
 
 TEST_F(OneSeat, IsGivenAndKeptWhileTheTrackersAreDown) {

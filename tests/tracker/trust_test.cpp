@@ -83,6 +83,24 @@ TEST(Trust, ARevokedEdgeHasNoSecretsOfTheNextRun) {
   EXPECT_TRUE(can_let_a_stranger_in(good.viewer->wallet().secrets(), origin));
 }
 
+TEST(Trust, TheSecretsThatFollowARevocationLeaveASeatWithItsHolder) {
+  World world(1);
+  Host& origin = world.add_origin({.tickets = true});
+  const std::string ticket =
+      ticket::write_ticket(real_crypto(), ticket::own_issuer(real_crypto(), world.key()), world.key().channel,
+                           {"ada", kEpoch + 1h});
+  const Host& holder = world.add_viewer({}, ticket);
+  world.run_for(2s);
+  world.restart_origin(origin, {.tickets = true});
+  origin.origin->set_revoked_edges({1});
+  world.run_for(200ms);
+  const Host& second = world.add_viewer({}, ticket);
+  world.run_for(30s);
+
+  EXPECT_NE(holder.viewer->wallet().pass(), nullptr);
+  EXPECT_EQ(second.viewer->wallet().pass(), nullptr);
+}
+
 TEST(Trust, AStandbyKeepsTheSecretsOfTheEventThatIsOnAir) {
   World world(1);
   Host& primary = world.add_origin({.tickets = true});

@@ -13,6 +13,8 @@ constexpr Duration kRetry = 400ms;
 // Time for three tries. After that the trackers count as down, and are asked less often.
 constexpr Duration kPatience = 1500ms;
 constexpr Duration kSlowRetry = kSeatRenewal / 2;
+// For the other trackers, once one has granted a seat.
+constexpr Duration kPatienceForAll = 3s;
 // For which a refusal is remembered.
 constexpr Duration kSuspicion = 10min;
 
@@ -67,6 +69,7 @@ Door::Standing Door::standing(Instant now, std::uint64_t seat) const {
 void Door::handle_answer(Instant now, const SeatAnswer& answer) {
   const auto batch =
       std::ranges::find(batches_, answer.token, [](const Batch& each) { return each.message.token; });
+  if (batch != batches_.end()) ++batch->answers;
   for (std::size_t i = 0; batch != batches_.end() && i < batch->message.claims.size(); ++i) {
     const SeatClaim& claim = batch->message.claims[i];
     const auto found = seats_.find(claim.seat);
@@ -76,13 +79,22 @@ void Door::handle_answer(Instant now, const SeatAnswer& answer) {
     if ((answer.refused >> i & 1) != 0) {
       entry.standing = Standing::kRefused;
       entry.refused = std::max(now, batch->sent + 1us);
+      entry.first_grant = kNever;
       release(now, claim.seat);
     } else if (entry.until) {
-      entry.standing = Standing::kGranted;
-      entry.unanswered = kNever;
-      entry.due = batch->sent + kSeatRenewal;
+      note_grant(now, *batch, entry);
     }
   }
+}
+
+// A tracker that has restarted grants any seat, and another's refusal may have been lost.
+void Door::note_grant(Instant now, const Batch& batch, Entry& entry) const {
+  entry.unanswered = kNever;
+  entry.first_grant = std::min(entry.first_grant, now);
+  const bool was_refused = entry.standing == Standing::kRefused || entry.standing == Standing::kContested;
+  if (was_refused && batch.answers < trackers_.size() && now - entry.first_grant < kPatienceForAll) return;
+  entry.standing = Standing::kGranted;
+  entry.due = batch.sent + kSeatRenewal;
 }
 
 std::optional<Transmit> Door::poll_transmit(Instant now, ByteSpan buffer) {

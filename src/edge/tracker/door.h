@@ -52,15 +52,18 @@ class Door {
     Instant due = kLongAgo;        // The next claim.
     Instant unanswered = kNever;   // Since when.
     Instant refused = kLongAgo;
+    Instant first_grant = kNever;  // Since it was last refused.
     Use use = Use::kWhole;
   };
   struct Batch {
     Instant sent;
     SeatClaims message;
     std::size_t copies = 0;  // That have left.
+    std::size_t answers = 0;
   };
 
   void claim(Instant now, std::uint64_t seat, Entry& entry);
+  void note_grant(Instant now, const Batch& batch, Entry& entry) const;
   void review(Instant now);
 
   const Crypto* crypto_;

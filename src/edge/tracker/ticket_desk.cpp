@@ -30,9 +30,11 @@ void TicketDesk::take_secrets(const ticket::PublicKeys& keys, const ticket::Enve
 
 void TicketDesk::set_secrets(const ticket::Secrets& secrets) {
   if (has_secrets(secrets.public_keys())) return;
-  secrets_ = secrets;
+  // After a revocation, holders keep their seats while they show their tickets again.
+  if (!secrets_ || secrets_->issuer() != secrets.issuer()) seats_.clear();
+  for (auto& [tag, seat] : seats_) seat.expires = kLongAgo;
   by_address_.clear();
-  seats_.clear();
+  secrets_ = secrets;
 }
 
 Refusal TicketDesk::admit(Instant now, const Event& event, const Address& from, const Request& request,

@@ -3,6 +3,9 @@
 namespace mixcast::ticket {
 namespace {
 
+// Of the secrets' seed. No revocation changes these, so that seats keep their tags.
+constexpr std::size_t kLastingBytes = 16;
+
 std::optional<Key> key_between(const Crypto& crypto, const Key& secret, const Key& their_public) {
   const auto shared = crypto.shared_secret(secret, their_public);
   return shared ? std::optional{crypto.derive(*shared, "mixcast envelope")} : std::nullopt;
@@ -46,8 +49,12 @@ Secrets::Secrets(const Crypto& crypto, const Seed& seed, const Key& issuer)
 Secrets Secrets::of_event(const Crypto& crypto, const EventKey& event, const Key& issuer,
                           const std::set<std::uint64_t>& revoked_edges) {
   std::string purpose = "ticket secrets";
+  const auto grow = [&] { return crypto.hmac(crypto.derive(seed_of(event), purpose), issuer); };
+  const Seed lasting = grow();
   for (const std::uint64_t tag : revoked_edges) purpose += ' ' + std::to_string(tag);
-  return {crypto, crypto.hmac(crypto.derive(seed_of(event), purpose), issuer), issuer};
+  Seed seed = grow();
+  std::copy_n(lasting.begin(), kLastingBytes, seed.begin());
+  return {crypto, seed, issuer};
 }
 
 std::optional<Secrets> Secrets::unwrap(const Crypto& crypto, const Key& secret, const Envelope& envelope,
@@ -72,7 +79,9 @@ Envelope Secrets::wrap(const Crypto& crypto, const Key& recipient) const {
 }
 
 std::uint64_t Secrets::tag_of(const Crypto& crypto, std::string_view seat) const {
-  const Digest digest = crypto.hmac(crypto.derive(seed_, "seats"), bytes_of(seat));
+  Seed lasting{};
+  std::copy_n(seed_.begin(), kLastingBytes, lasting.begin());
+  const Digest digest = crypto.hmac(crypto.derive(lasting, "seats"), bytes_of(seat));
   return Reader{digest}.u64();
 }
 
