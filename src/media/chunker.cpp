@@ -21,6 +21,8 @@ constexpr Duration kFrame = 33ms;
 // Some players read the numbers into 31 bits, which last until 2052.
 constexpr EventTime kEpoch{1'735'689'600s};
 constexpr std::size_t kRememberedMarks = 16;
+// A server lists so many as gaps, and beyond that begins a new playlist.
+constexpr std::int64_t kMostPassedOver = 32;
 constexpr int kBegins = 0x80;
 
 constexpr Duration from_ticks(std::int64_t ticks) { return Duration{1s} * ticks / kTsTicksPerSecond; }
@@ -68,6 +70,11 @@ Duration Chunker::Moment::length_until(const Moment& end) const {
 std::optional<ChunkMark> Chunker::mark(const Segment& segment) {
   const Moment before = end_;
   const Content content = read(segment);
+  const bool takes_over = is_new_term(std::exchange(last_id_, segment.id).value_or(segment.id), segment.id);
+  if (takes_over && segment.born - before.born > kLongestStep) {
+    unseen_ += segment.born - before.born;
+    skipped_ = true;
+  }
   // Before a keyframe a break costs no picture.
   const bool may_wait = content.step == Step::kSlide || !segment.keyframe;
   const bool silent = segment.born - before.born > (may_wait ? kLongestSilence : kLongestStep);
@@ -85,6 +92,7 @@ std::optional<ChunkMark> Chunker::mark(const Segment& segment) {
   if (segment.keyframe) {
     tracks_ = reader_.tables().streams();
     skipped_ = false;
+    unseen_ = {};
   }
   return mark;
 }
@@ -151,6 +159,10 @@ ChunkMark Chunker::next_mark(EventTime born, Duration length, bool after_break, 
   ChunkMark mark = marks_.rbegin()->second;
   mark.begins = begins;
   mark.sequence += begins ? 1 : 0;
+  if (begins && unseen_ > 0s) {
+    const Duration usual = std::max<Duration>(mark.previous_ms * 1ms, 1s);
+    mark.sequence += std::max(std::min(unseen_ / kShortestChunk + 1, kMostPassedOver), unseen_ / usual + 1);
+  }
   mark.discontinuities += begins && after_break ? 1 : 0;
   mark.previous_ms = std::clamp<std::int64_t>((length + 500us) / 1ms, 0, UINT16_MAX);
   mark.target_s = std::max<std::int64_t>(mark.target_s, target_duration_for(mark.previous_ms * 1ms).count());

@@ -66,6 +66,8 @@ class Chunker {
   std::optional<Moment> open_;            // Where the current chunk has begun.
   std::vector<ElementaryStream> tracks_;  // As players know them.
   bool skipped_ = false;                  // Since the last keyframe.
+  std::optional<SegmentId> last_id_;
+  Duration unseen_{};  // Before a takeover. The predecessor may have numbered chunks in it.
   Moment last_keyframe_;
   Duration short_intervals_{};  // For how long keyframes have come within half of the target duration.
 

@@ -23,6 +23,17 @@ bool is_filled(const ElementaryStream& stream) {
   return is_aac(stream) || stream.type == 3 || stream.type == 4;
 }
 
+// The encoder's packets keep their counters, so that servers agree again whatever each has added.
+void announce_counter_of(const TsPacket& next, Bytes& out) {
+  out.resize(out.size() + kTsPacketBytes);
+  std::uint8_t* packet = &out[out.size() - kTsPacketBytes];
+  ts_init(packet);
+  ts_set_pid(packet, next.pid());
+  ts_set_cc(packet, (next.counter() + 15) % 16);
+  ts_set_adaptation(packet, kTsPacketBytes - TS_HEADER_SIZE - 1);
+  tsaf_set_discontinuity(packet);
+}
+
 }  // namespace
 
 Bytes SilenceFiller::pass(ByteView media) {
@@ -46,7 +57,8 @@ Bytes SilenceFiller::pass(ByteView media) {
 }
 
 void SilenceFiller::skip() {
-  for (auto& [pid, track] : tracks_) track.next_pts = track.quiet_since = std::nullopt;
+  for (auto& [pid, track] : tracks_)
+    track = {.type = track.type, .silence = track.silence, .counter = track.counter};
 }
 
 SilenceFiller::Track& SilenceFiller::track_of(const ElementaryStream& stream) {
@@ -57,7 +69,9 @@ SilenceFiller::Track& SilenceFiller::track_of(const ElementaryStream& stream) {
 }
 
 void SilenceFiller::note_picture(const AccessUnit& picture, Bytes& out) {
-  if (picture.jumps) skip();
+  for (auto& [pid, track] : tracks_) {
+    if (picture.jumps) track.next_pts = track.quiet_since = std::nullopt;
+  }
   for (const ElementaryStream& stream : reader_.tables().streams()) {
     if (!is_filled(stream)) continue;
     Track& track = track_of(stream);
@@ -81,12 +95,13 @@ void SilenceFiller::pass_audio(const TsPacket& packet, const PacketReading& read
   Track& track = track_of(*reading.track);
   if (packet.starts_unit()) track.dropping = packet.dts() && drops(track, *packet.dts());
   if (track.dropping && !packet.payload().empty()) {
-    track.added = (track.added + 15) % 16;
+    track.is_out_of_count = true;
     track.quiet_since.reset();
     return;
   }
   if (!packet.payload().empty()) {
     if (track.filling && track.next_pts && packet.dts()) fill(packet.pid(), *packet.dts(), out);
+    if (std::exchange(track.is_out_of_count, false)) announce_counter_of(packet, out);
     track.filling = false;
     track.quiet_since.reset();
   }
@@ -94,9 +109,9 @@ void SilenceFiller::pass_audio(const TsPacket& packet, const PacketReading& read
     if (auto silence = silence_like(*reading.track, frame.bytes)) track.silence = std::move(*silence);
     track.next_pts = frame.pts + length_of_sound(*reading.track, frame);
   }
-  track.counter = (packet.counter() + track.added + 1) % 16;
+  if (!packet.payload().empty()) track.counter = (packet.counter() + 1) % 16;
   out.insert(out.end(), packet.bytes().begin(), packet.bytes().end());
-  ts_set_cc(&out[out.size() - kTsPacketBytes], (packet.counter() + track.added) % 16);
+  if (track.is_out_of_count) ts_set_cc(&out[out.size() - kTsPacketBytes], (track.counter + 15) % 16);
 }
 
 void SilenceFiller::fill(int pid, std::int64_t until, Bytes& out) {
@@ -105,7 +120,7 @@ void SilenceFiller::fill(int pid, std::int64_t until, Bytes& out) {
   if (ticks_between(pts, until) > kLongestFill) return;
   const auto& [frame, length] = track.silence;
   for (; 2 * ticks_between(pts, until) >= length; pts += length) {
-    track.added = (track.added + 1) % 16;
+    track.is_out_of_count = true;
     track.filling = true;
     append_pes(out, pid, track.counter, {PesPacket::kAudioStream, {{{pts, pts}}}, frame});
   }

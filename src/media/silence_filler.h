@@ -27,8 +27,8 @@ class SilenceFiller {
     bool dropping = false;  // Its current PES packet.
     int strays =
         0;  // PES packets in a row whose timestamps have jumped, while those of the pictures have not.
-    int counter = 0;  // Of the next packet to go out.
-    int added = 0;    // Packets, modulo 16.
+    int counter = 0;               // Of the next packet to go out.
+    bool is_out_of_count = false;  // Packets have been added or left out since its last own.
   };
 
   [[nodiscard]] Track& track_of(const ElementaryStream& stream);

@@ -127,6 +127,22 @@ TEST(HlsNumbers, AStandbyThatJoinedLateGoesOnWithTheOriginsNumbers) {
   }
 }
 
+TEST(HlsNumbers, ASuccessorThatHasMissedChunksGivesNoNumberAgain) {
+  Chunker origin;
+  Chunker standby;
+  Hls edge;
+  Hls successor;
+  for (int number = 0; number < 400; ++number) {
+    Segment segment = picture(number, number % 25 == 0);
+    segment.id += number < 180 ? 0 : 2 * kTermSpan;
+    if (number < 90) std::ignore = standby.mark(segment);
+    segment = marked(number < 180 ? origin : standby, segment);
+    edge.add(segment);
+    if (number >= 180) successor.add(segment);
+  }
+  EXPECT_EQ(listed_by(edge).back(), listed_by(successor).back());
+}
+
 TEST(HlsNumbers, AServerThatHasMissedChunksOrARestartAgreesAgain) {
   for (const bool restarts : {false, true}) {
     Chunker origin;
@@ -246,6 +262,17 @@ TEST(HlsChunks, AudioThatComesSteadilyLateIsHeard) {
   for (const Packer::Timed& each : sent) std::ranges::copy(filler.pass(each.packet), std::back_inserter(out));
   const auto is_heard = [](const AccessUnit& each) { return each.bytes.size() > 30; };
   EXPECT_GE(std::ranges::count_if(sound_in(out), is_heard), clip.audio.size() * 5 / 6);
+}
+
+TEST(HlsChunks, SilenceThatOnlyOneServerHasAddedChangesNoLaterBytes) {
+  const CodedClip clip = encode_clip("-c:v libx264 -c:a aac", 6);
+  const std::vector<Packer::Timed> sent = Packer{clip, {}}.packets();
+  SilenceFiller filler;
+  for (const Packer::Timed& each : sent) {
+    if (TsPacket{each.packet}.pid() == kSoundPid && each.due > 90'000 && each.due < 300'000) continue;
+    const Bytes out = filler.pass(each.packet);
+    ASSERT_TRUE(each.due < 350'000 || std::ranges::equal(out, each.packet));
+  }
 }
 
 TEST(HlsChunks, ANewEncodersAudioStaysOutOfTheLastOnesChunk) {
