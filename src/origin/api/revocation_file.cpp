@@ -33,7 +33,9 @@ bool RevocationFile::read_into(Settings& settings) {
   const EventTime added = std::exchange(is_import_, false) ? kImported : wall_clock();
   if (*lines == lines_) return false;
   for (const std::string& name : *lines) {
-    if (std::ranges::count(*lines, name) > std::ranges::count(lines_, name))
+    // The server writes a line itself before it saves that it has, and may have died in between.
+    const std::ptrdiff_t own = settings.revoked_edges.contains(name) ? 1 : 0;
+    if (std::ranges::count(*lines, name) > std::max(std::ranges::count(lines_, name), own))
       settings.set_revoked(name, true, added);
   }
   // With the lowest stamp, it lifts only the revocation that this server knows of.
