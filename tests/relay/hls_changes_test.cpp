@@ -126,5 +126,12 @@ TEST_F(HlsChanges, ARelayThatHasMissedAnEndListsNoneOfThatEventOnceTheNextOnesVi
   EXPECT_THAT(get("/live.m3u8").body, HasSubstr("\n9010.ts"));
 }
 
+TEST_F(HlsChanges, APlayersPlaylistIsNoFolder) {
+  announce(100, {});
+  play(100, 140, {4});
+  ASSERT_EQ(get("/live.m3u8").status, 200);
+  EXPECT_EQ(get("/live.m3u8/live.m3u8").status, 404);
+}
+
 }  // namespace
 }  // namespace mixcast::testing

@@ -112,6 +112,7 @@ http::Response HlsSite::serve_playlist(Instant now, std::string_view name, const
     std::erase_if(players_, [&](const auto& each) { return each.second <= now; });
   }
   const Hls* stream = stream_at(name);
+  if (stream == nullptr) return http::not_found();
   const std::pair listener{player, std::string{name.substr(0, name.find('/'))}};
   const auto known = players_.find(listener);
   if (known == players_.end() || known->second <= now) {
