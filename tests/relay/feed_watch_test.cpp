@@ -7,7 +7,7 @@ namespace {
 
 class ServerWithoutVideo : public ::testing::Test {
  protected:
-  ServerWithoutVideo() { watch.set_witnesses({tracker, edge}); }
+  ServerWithoutVideo() { watch.set_witnesses({tracker}, {edge}); }
 
   // Those who answer have `step` more segments at each tick.
   Outage after(Duration span, const std::vector<Address>& answering, SegmentId step = 0) {
@@ -42,16 +42,16 @@ TEST_F(ServerWithoutVideo, WaitsForADeadOriginWhileAnotherEdgeAnswers) {
   EXPECT_EQ(after(3s, {}), Outage::kCutOff);
 }
 
-TEST_F(ServerWithoutVideo, GivesItsOnlyWitnessTimeToRestart) {
-  watch.set_witnesses({tracker, Address::v4(1, 2)});
+TEST_F(ServerWithoutVideo, WaitsForSilentOriginsIfItKnowsNoOtherEdge) {
+  watch.set_witnesses({tracker, Address::v4(3, 1)}, {});
   EXPECT_EQ(after(3s, {}), Outage::kNone);
-  EXPECT_EQ(after(26s, {}), Outage::kUnknown);
-  EXPECT_EQ(after(2s, {}), Outage::kCutOff);
+  EXPECT_EQ(after(1s, {}), Outage::kUnknown);
+  EXPECT_EQ(after(1h, {}), Outage::kUnknown);
   EXPECT_EQ(after(1s, {tracker}), Outage::kNone);
 }
 
 TEST_F(ServerWithoutVideo, BelievesNoAnswerWithAnotherToken) {
-  watch.set_witnesses({tracker});
+  watch.set_witnesses({tracker}, {});
   ++token;
   EXPECT_EQ(after(10s, {tracker}, 5), Outage::kUnknown);
 }

@@ -6,10 +6,14 @@ namespace {
 constexpr Duration kFirstQuestion = 750ms;
 // After a failover, servers find the new origin at different times.
 constexpr Duration kPatience = 3s;
-// For so long, a lone origin that restarts goes on with the same playlist.
-constexpr Duration kLongestRestart = 30s;
 
 }  // namespace
+
+void FeedWatch::set_witnesses(std::vector<Address> trackers, const std::vector<Address>& edges) {
+  witnesses_ = std::move(trackers);
+  witnesses_.insert(witnesses_.end(), edges.begin(), edges.end());
+  knows_edges_ = !edges.empty();
+}
 
 std::span<const Address> FeedWatch::tick() {
   wait_.length += kPeriod;
@@ -32,9 +36,7 @@ Outage FeedWatch::outage() const {
   if (wait_.first_news && wait_.last_news - *wait_.first_news >= kPatience) return Outage::kCutOff;
   const Duration silence = wait_.length - std::max(wait_.answered, kFirstQuestion);
   if (silence < kPatience) return Outage::kNone;
-  const auto is_other_host = [&](const Address& each) { return each.ip != witnesses_.front().ip; };
-  return std::ranges::any_of(witnesses_, is_other_host) || silence >= kLongestRestart ? Outage::kCutOff
-                                                                                      : Outage::kUnknown;
+  return knows_edges_ ? Outage::kCutOff : Outage::kUnknown;
 }
 
 }  // namespace mixcast

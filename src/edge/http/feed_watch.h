@@ -9,7 +9,7 @@ namespace mixcast {
 // Why a server has no video.
 enum class Outage : std::uint8_t {
   kNone,     // It has some, or the event has paused everywhere.
-  kUnknown,  // The only other host is silent. That may be a lone origin which restarts.
+  kUnknown,  // No tracker answers and no other edge is known. The origins may be restarting.
   kCutOff,   // Viewers had better go elsewhere.
 };
 
@@ -21,7 +21,7 @@ class FeedWatch {
 
   explicit FeedWatch(std::uint32_t token) : token_(token) {}
 
-  void set_witnesses(std::vector<Address> witnesses) { witnesses_ = std::move(witnesses); }
+  void set_witnesses(std::vector<Address> trackers, const std::vector<Address>& edges);
   // Video has come, or none is due.
   void reset() { wait_ = {}; }
   // Call it every kPeriod. Those that it returns are to get the question.
@@ -42,6 +42,7 @@ class FeedWatch {
 
   std::uint32_t token_;
   std::vector<Address> witnesses_;
+  bool knows_edges_ = false;
   Wait wait_;
 };
 

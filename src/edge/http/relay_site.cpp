@@ -56,9 +56,8 @@ struct RelaySite::Site {
     if (has_past) page.description()["rewind"] = nlohmann::json::object();
   }
 
-  void set_other_edges(std::vector<Address> witnesses) {
-    std::ranges::copy(page.doors().trackers(), std::back_inserter(witnesses));
-    feed.set_witnesses(std::move(witnesses));
+  void set_other_edges(const std::vector<Address>& edges) {
+    feed.set_witnesses(page.doors().trackers(), edges);
   }
 
   void tick(Instant now) {
