@@ -12,6 +12,6 @@
 
 **Cost.** A pair that is restarted between a rehearsal and a final on one day, without an End, has both in one recording.
 
-**What is left.** A lone server that restarts with its clock over 30 minutes fast leaves the bytes of such a break.
+**What is left.** A lone server that restarts with its clock over 30 minutes fast leaves the bytes of such a break. Its export names the other part. The time since the boot would tell the two apart, but not after a reboot, which is when clocks leap. A viewer's word would let a stranger hold the event clock back.
 
 **Test.** `Numbered.ASuccessorWhoseClock…`, `Partners.GoByTheEarlier…`.

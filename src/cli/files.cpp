@@ -139,10 +139,10 @@ void find_folder(const CLI::App& command, ArchiveFlags& flags) {
 Result<> check_is_archive(const Path& folder) {
   return read_evidence(folder).and_then([&](const Evidence& evidence) -> Result<> {
     const Notes& notes = evidence.notes;
-    if (!list_archive(folder).value_or(std::vector<ChunkFile>{}).empty() ||
-        !list_kept(folder).value_or(std::vector<Path>{}).empty() || !notes.owed().empty() ||
-        !notes.pruned.empty())
-      return {};
+    const auto chunks = list_archive(folder);
+    const auto spool = list_kept(folder);
+    if (!chunks || !spool) return fail("{}", chunks ? spool.error() : chunks.error());
+    if (!chunks->empty() || !spool->empty() || !notes.owed().empty() || !notes.pruned.empty()) return {};
     if (evidence.company == Evidence::Company::kUnsaid)
       return fail("there is no archive in {}", folder.string());
     inform(fmt::format("nothing has been recorded in {}", folder.string()));

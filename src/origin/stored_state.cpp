@@ -19,7 +19,9 @@ std::optional<EventTime> last_moment(const Path& data, const Archive& archive, c
   const HighWater water = high_water(archive, mark);
   const bool is_latest = water.number > archive.high_water().number ? mark.is_original() : is_original;
   if (!notes || !ledger || !water.time || !is_latest) return std::nullopt;
-  std::set<EventTime> times = births_of_kept(data);
+  auto births = births_of_kept(data);
+  if (!births) return std::nullopt;
+  std::set<EventTime>& times = *births;
   times.merge(notes->times_of_ends());
   times.insert({*water.time, (*ledger)[ledger->last_ordered()].ordered.value_or(EventTime{})});
   return *times.rbegin();

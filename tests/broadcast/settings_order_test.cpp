@@ -142,5 +142,17 @@ TEST_F(SettingsRestart, ARevocationBesideSettingsOfTheOldFormatHoldsUnlessItWasL
   EXPECT_EQ(merge(restore(), lifted).revoked_edges, Names{});
 }
 
+TEST(SettingsOrder, APartnersFlagIsOutlivedOnlyByWhatCameAfterIt) {
+  Settings settings;
+  settings.set_value(kStreamKey, "leaked", kNoon);
+  settings.set_last_flag("b stream_key", "new", kNoon + 1h);
+  EXPECT_FALSE(settings.has_outlived_flag(kStreamKey, "new"));
+  Settings by_api = settings;
+  by_api.set_value(kStreamKey, "newer", kNoon + 2h);
+  EXPECT_TRUE(by_api.has_outlived_flag(kStreamKey, "new"));
+  settings.set_last_flag("c stream_key", "newer", kNoon + 2h);
+  EXPECT_TRUE(settings.has_outlived_flag(kStreamKey, "new"));
+}
+
 }  // namespace
 }  // namespace mixcast::api

@@ -44,6 +44,24 @@ describe("End", { concurrency: true }, () => {
     await day.expectExport(primary, 1_000_001, 1);
   });
 
+  story("is not confirmed for video that came with a replaced stream key", async (day, show) => {
+    await day.start(0, 1);
+    await day.elected();
+    await day.ask(1, "GET", "events/1");
+    await day.pair.servers[1].stop();
+    await day.ask(0, "PUT", "stream-key", { key: "the-next-crews-key" });
+    await day.pair.servers[0].stop();
+    day.pair.etcd.child.kill("SIGSTOP");
+    await sleep(2000);
+    await day.start(1);
+    await day.play(1, 1);
+    day.pair.etcd.child.kill("SIGCONT");
+    await day.ask(1, "GET", "stream-key");
+    await day.start(0);
+    assert.match(String((await verdict(day.apis[1], 1)).body.holes), /replaced stream key/);
+    assert.equal(await show.mixcast("archive", "export", "--data", "data1", "--event", "last", "--out", "part.ts").exited, 1);
+  });
+
   story("of an empty match stays confirmed without the partner", async (day) => {
     await day.start(0, 1);
     await day.elected();

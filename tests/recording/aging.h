@@ -38,7 +38,7 @@ class Shows : public ::testing::Test {
     last_born = segments.back().born;
     Archive copies = Archive::open_copies(data, disk).value();
     copies.end_chunk();
-    const RunId run = identifies || !read_run_notes(data).empty()
+    const RunId run = identifies || !read_run_notes(data)->empty()
                           ? RunId{segments.front().id, term, choose_event(data, segments.front()).value()}
                           : RunId{};
     for (Segment& segment : segments) segment.run = run;

@@ -7,6 +7,7 @@
 #include "origin/archive/archive.h"
 #include "origin/control/seat.h"
 #include "tests/recording/aging.h"
+#include "tests/support/known_issue.h"
 
 namespace mixcast::testing {
 namespace {
@@ -61,6 +62,17 @@ TEST_F(Numbered, ALongBreakPartsTheRecordingOfALoneServerAndThatOfAPairOnTheNext
   EXPECT_EQ(run({1}).ordinal, 2);
   later = 21h;
   EXPECT_EQ(run({1}, Joint::kRestarts).ordinal, 3);
+}
+
+// Nothing tells it from a start an hour after a rehearsal.
+TEST_F(Numbered, KnownIssueALoneServerThatRestartsWithAFastClockPartsItsRecording) {
+  run({1}, Joint::kBeginsEvent);
+  later = 1h;
+  const EventId second = run({1}, Joint::kRestarts);
+  EXPECT_THAT(open({.event = "last"}).remarks(),
+              ::testing::Contains(::testing::HasSubstr("no End parts this from event 1")));
+  EXPECT_EQ(open().clips().size(), 2);
+  known_issue([&] { EXPECT_EQ(second.ordinal, 1); });
 }
 
 TEST_F(Numbered, OlderVideoGoesToTheEventThatWasEndedAfterIt) {

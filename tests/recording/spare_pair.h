@@ -19,7 +19,7 @@ class SparePair {
   SparePair(const Path& first, const Path& second, Disk& disk, bool mutual = true)
       : servers{Server{{first, disk}, standby::SpareCopier{std::vector<Address>(mutual ? 1 : 0)}},
                 Server{{second, disk}, standby::SpareCopier{std::vector<Address>(1)}}} {
-    for (Server& server : servers) tell(server, server.store.take_stock());
+    for (Server& server : servers) tell(server, server.store.take_stock().value());
   }
 
   void note_written(std::vector<KeptCommit> commits, std::size_t side = 0) {

@@ -120,6 +120,11 @@ TEST(Terms, AnEmptyDiskKnowsOfTheEndInItsKeysMark) {
   EXPECT_FALSE(member.knows_end_at(99) || member.knows_end_at(101));
 }
 
+TEST(Terms, AnOldDiskKnowsOfALaterEventsEndToo) {
+  const standby::Member member{kStart, {.stored{50}, .ended = 100}, standby::MemberId{1}};
+  EXPECT_TRUE(member.knows_end_at(100));
+}
+
 TEST(Terms, TheKeptDiskClosesItsTermThoughTheStreamHasAGap) {
   Show show;
   publish_unseen(show);

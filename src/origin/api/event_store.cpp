@@ -83,7 +83,7 @@ void EventStore::begin(EventNumber event, bool may_open, Done done) {
 
 // A request may come before this server has opened the event that its start begins.
 EventNumber EventStore::newest_event() const {
-  return has_opened_ ? events_.ledger.newest() : events_.ledger.running_at(EventTime::max());
+  return entered_ != 0 ? events_.ledger.newest() : events_.ledger.running_at(EventTime::max());
 }
 
 Outcome<> EventStore::try_begin(EventNumber event, bool may_open) {
@@ -117,7 +117,7 @@ void EventStore::order_end(EventNumber event, EventTime time, Done done) {
       if (const Outcome<> synced = sync(); !synced) return done(synced);
     }
     // The server would take this End for one from before its start, and open the next event.
-    if (!has_opened_) return void(early_ends_.emplace_back([=, this] { order_end(event, time, done); }));
+    if (entered_ == 0) return void(early_jobs_.emplace_back([=, this] { order_end(event, time, done); }));
     const EventNumber newest = newest_event();
     if (event != newest && !ledger.events().contains(event)) return done(no_such_event(event, newest));
     if (event == newest) events_.ledger.add(event, {.ordered = time});
@@ -132,8 +132,8 @@ void EventStore::note_opened(EventNumber event) {
   post([this, event] {
     events_.ledger.add(event, {});
     opened_ = event;
-    has_opened_ = true;
-    for (const auto& repeat : std::exchange(early_ends_, {})) repeat();
+    entered_ = event;
+    for (const auto& repeat : std::exchange(early_jobs_, {})) repeat();
     read_archive();
   });
 }
@@ -152,6 +152,13 @@ void EventStore::note_finished(EventNumber event, const Closing& closing) {
     if (!events_.ledger[event].ordered) events_.ledger.add(event, {.ordered = closing.ordered});
     if (!closing.has_all) std::ignore = sync();
     finishing_.emplace_back(event, closing);
+  });
+}
+
+void EventStore::note_old_key() {
+  post([this] {
+    if (entered_ == 0) early_jobs_.emplace_back([this] { note_old_key(); });
+    events_.ledger.add(entered_, {.old_key = true});
   });
 }
 

@@ -62,6 +62,8 @@ class EventStore {
   void note(EventNumber event, const Ledger::Entry& facts);
   // This server is done with it.
   void note_finished(EventNumber event, const Closing& closing);
+  // This server has admitted an encoder to its event by a replaced stream key.
+  void note_old_key();
   void note_heard(const standby::Head& head);
   // This disk has all that its partners have. `in_office`: the event that a primary serves, or 0.
   void note_level(Instant now, EventNumber in_office);
@@ -109,8 +111,8 @@ class EventStore {
   std::set<EventNumber> seen_spooled_;
   // Of events without a recording: what partners show from then on is all that they have.
   std::map<EventNumber, Instant> unpublished_since_;
-  bool has_opened_ = false;
-  std::vector<std::function<void()>> early_ends_;  // They wait for that.
+  EventNumber entered_ = 0;                        // By this process, last.
+  std::vector<std::function<void()>> early_jobs_;  // They wait for the first.
   Instant next_reading_ = kLongAgo;
   Instant seen_level_ = kLongAgo;
   std::string complaint_;

@@ -127,8 +127,23 @@ void Settings::set_last_flag(const std::string& name, std::string digest, EventT
   restamp(*this, kFlags + name, now);
 }
 
+EventTime Settings::set_at(const std::string& value_name) const {
+  return EventTime{stamp_of(*this, kValues + value_name) * 1us};
+}
+
 bool Settings::was_set_since(const std::string& value_name, EventTime time) const {
-  return stamp_of(*this, kValues + value_name) >= time.time_since_epoch() / 1us;
+  return set_at(value_name) >= time;
+}
+
+bool Settings::has_outlived_flag(const std::string& value_name, const std::string& digest) const {
+  Stamp given = INT64_MAX;
+  Stamp other = stamp_of(*this, kValues + value_name);
+  for (const auto& [flag, its_digest] : last_flags) {
+    if (!flag.ends_with(" " + value_name)) continue;
+    const Stamp stamp = stamp_of(*this, kFlags + flag);
+    its_digest == digest ? given = std::min(given, stamp) : other = std::max(other, stamp);
+  }
+  return other >= given;
 }
 
 bool Settings::has_same_choices(const Settings& other) const {

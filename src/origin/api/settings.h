@@ -60,7 +60,11 @@ struct Settings {
   void set_drained(const std::string& edge, bool is_drained, EventTime now);
   void set_revoked(const std::string& edge, bool is_revoked, EventTime now);
   void set_last_flag(const std::string& name, std::string digest, EventTime now);
+  // By the clock of the server that took the call. A flag's value is dated like the one that it replaced.
+  [[nodiscard]] EventTime set_at(const std::string& value_name) const;
   [[nodiscard]] bool was_set_since(const std::string& value_name, EventTime time) const;
+  // Whether some server has had that flag, and the API or another flag has come since.
+  [[nodiscard]] bool has_outlived_flag(const std::string& value_name, const std::string& digest) const;
   [[nodiscard]] bool has_same_choices(const Settings& other) const;
   void note_end(EventNumber number, std::uint32_t ordinal);
   bool operator==(const Settings&) const = default;

@@ -108,11 +108,7 @@ bool SettingsStore::is_new_flag(const Settings& settings, const std::string& nam
   if (const auto own = settings.last_flags.find(config_.server + " " + name);
       shared_ && own != settings.last_flags.end())
     return own->second != digest && (file_.changed_flags().contains(name) || file_.saved() == Settings{});
-  const auto is_same = [&](const auto& flag) {
-    return flag.first.ends_with(" " + name) && flag.second == digest;
-  };
-  return file_.changed_flags().contains(name) &&
-         !(shared_ && std::ranges::any_of(settings.last_flags, is_same));
+  return file_.changed_flags().contains(name) && !(shared_ && settings.has_outlived_flag(name, digest));
 }
 
 // Whoever restarts a server with another flag means that, and not what the API was told before. It gets the

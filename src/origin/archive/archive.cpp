@@ -43,8 +43,9 @@ Result<Archive> Archive::open(const Path& folder, Disk& disk, Retention retentio
     raise_marks(folder, disk);
     // A server with partners writes nothing while its disk is full, so it cannot wait for the next chunk.
     if (retention.keep_bytes) {
-      if (has_uncounted_events(folder)) note_ordinals(folder);
-      prune_archive(folder, *retention.keep_bytes, Zeros::kLeaveOut).or_else(warn);
+      count_old_events(folder)
+          .and_then([&] { return prune_archive(folder, *retention.keep_bytes, Zeros::kLeaveOut); })
+          .or_else(warn);
     }
     compact_index(folder);
     return read_high_water(folder).map([&](const HighWater& water) {
@@ -145,10 +146,12 @@ void Archive::note_long_break(const Segment& next) const {
   if (!before || next.born - *before <= kLongestBreak || (number_of(event) != 0 && event == next.run.event))
     return;
   // A server that has missed most of an event may name a segment from its middle.
-  const std::set<SegmentId> ends = read_notes(root_).value_or(Notes{}).ends;
-  const auto end = ends.lower_bound(next.previous);
-  if (end != ends.end() && next.previous < *end && *end < next.id) return;
-  if (silence_in(root_)(*before, next.born)) write_note(root_, NoteKind::kBreak, next.previous).or_else(warn);
+  const auto notes = read_notes(root_).or_else(warn);
+  if (!notes) return;
+  const auto end = notes->ends.lower_bound(next.previous);
+  if (end != notes->ends.end() && next.previous < *end && *end < next.id) return;
+  if (was_silent(root_, *before, next.born).or_else(warn).value_or(false))
+    write_note(root_, NoteKind::kBreak, next.previous).or_else(warn);
 }
 
 Result<> Archive::note_stop() {

@@ -27,7 +27,7 @@ struct RunNote {
 
 // Once the run's first segment is durable. It is not synced, so that a failover does not wait for it.
 Result<> write_run_note(const Path& folder, const RunNote& note);
-[[nodiscard]] std::set<RunNote> read_run_notes(const Path& folder);
+Result<std::set<RunNote>> read_run_notes(const Path& folder);
 
 // An unbroken stretch of one run's segments. Where a run's beginning is gone, an empty one stands for it.
 struct StoredRun {
@@ -122,8 +122,12 @@ class Catalog {
   bool includes_overruns_ = false;
 };
 
-// By the spares in that folder.
-[[nodiscard]] Catalog::Silence silence_in(const Path& folder);
+// Whether the spares in that folder leave kLongestBreak without input between those births.
+Result<bool> was_silent(const Path& folder, EventTime from, EventTime to);
+// With that folder's spares. Read `run_notes` before the runs, since a running origin notes only what it has
+// stored.
+Result<Catalog> make_catalog(const Path& folder, StoredRuns runs, Notes notes,
+                             const Result<std::set<RunNote>>& run_notes);
 // From the index and the notes, without reading the segments.
 Result<Catalog> read_catalog(const Path& folder);
 

@@ -35,6 +35,30 @@ Result<StoredRuns> read_runs(const Path& folder) {
   });
 }
 
+bool has_long_break(const std::set<EventTime>& births, EventTime from, EventTime to) {
+  for (auto born = births.upper_bound(from); born != births.end() && *born < to; from = *born++) {
+    if (*born - from > kLongestBreak) return true;
+  }
+  return to - from > kLongestBreak;
+}
+
+// The spares' marks are many, so they are read only if a break needs them: any, or the one `only_before` that
+// birth.
+Result<Catalog> catalog_with_spares(const Path& folder, StoredRuns runs, Notes notes,
+                                    const Result<std::set<RunNote>>& run_notes,
+                                    std::optional<EventTime> only_before) {
+  if (!run_notes) return fail("{}", run_notes.error());
+  std::optional<Result<std::set<EventTime>>> births;
+  const auto silence = [&](EventTime from, EventTime to) {
+    if (only_before.value_or(to) != to) return true;
+    if (!births) births = births_of_kept(folder);
+    return !*births || has_long_break(**births, from, to);
+  };
+  Catalog catalog{std::move(runs), std::move(notes), *run_notes, silence};
+  if (births && !*births) return fail("{}", births->error());
+  return catalog;
+}
+
 std::uint32_t highest_ordinal(const Catalog& catalog) {
   std::uint32_t highest = 0;
   for (const StoredRun& each : catalog.runs()) highest = std::max(highest, each.id.event.ordinal);
@@ -103,47 +127,47 @@ Result<> write_run_note(const Path& folder, const RunNote& note) {
   return fail_errno("cannot write {}", path.string());
 }
 
-std::set<RunNote> read_run_notes(const Path& folder) {
+Result<std::set<RunNote>> read_run_notes(const Path& folder) {
   std::set<RunNote> notes;
   std::error_code error;
   for (std::filesystem::directory_iterator entry{folder, error}, end; entry != end; entry.increment(error)) {
     if (entry->path().extension() != ".run") continue;
     if (const auto note = parse_name(entry->path().stem())) notes.insert(*note);
   }
+  if (error) return fail("cannot read {}: {}", folder.string(), error.message());
   return notes;
 }
 
-Catalog::Silence silence_in(const Path& folder) {
-  return [folder, births = std::optional<std::set<EventTime>>{}](EventTime from, EventTime to) mutable {
-    if (!births) births = births_of_kept(folder);
-    for (auto born = births->upper_bound(from); born != births->end() && *born < to; from = *born++) {
-      if (*born - from > kLongestBreak) return true;
-    }
-    return to - from > kLongestBreak;
-  };
+Result<bool> was_silent(const Path& folder, EventTime from, EventTime to) {
+  return births_of_kept(folder).map(
+      [&](const std::set<EventTime>& births) { return has_long_break(births, from, to); });
+}
+
+Result<Catalog> make_catalog(const Path& folder, StoredRuns runs, Notes notes,
+                             const Result<std::set<RunNote>>& run_notes) {
+  return catalog_with_spares(folder, std::move(runs), std::move(notes), run_notes, std::nullopt);
 }
 
 Result<Catalog> read_catalog(const Path& folder) {
+  const auto run_notes = read_run_notes(folder);
   return read_runs(folder).and_then([&](StoredRuns runs) {
-    return read_notes(folder).map([&](Notes notes) {
-      return Catalog{std::move(runs), std::move(notes), read_run_notes(folder), silence_in(folder)};
-    });
+    return read_notes(folder).and_then(
+        [&](Notes notes) { return make_catalog(folder, std::move(runs), std::move(notes), run_notes); });
   });
 }
 
 Result<EventId> choose_event(const Path& folder, const Segment& first, const Occasion& occasion) {
-  // A failover must not wait for the spares' marks to be read, and earlier runs have made their choice.
-  const auto silence = [&](EventTime from, EventTime to) {
-    return to != first.born || silence_in(folder)(from, to);
-  };
   return read_runs(folder).and_then([&](StoredRuns runs) {
     const StoredRun run{{.first = first.id}, first.id,       first.id,   first.born,
                         first.born,          first.previous, first.joint};
     runs.all.insert(std::ranges::upper_bound(runs.all, run.first, {}, &StoredRun::first), run);
-    return read_notes(folder).map([&](Notes notes) {
-      return choose_from({std::move(runs), std::move(notes), read_run_notes(folder), silence}, first,
-                         occasion);
-    });
+    // A failover must not wait for the spares' marks to be read, and earlier runs have made their choice.
+    const auto with_run = [&](Notes notes) {
+      return catalog_with_spares(folder, std::move(runs), std::move(notes), read_run_notes(folder),
+                                 first.born);
+    };
+    return read_notes(folder).and_then(with_run).map(
+        [&](const Catalog& catalog) { return choose_from(catalog, first, occasion); });
   });
 }
 

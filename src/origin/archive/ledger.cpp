@@ -12,6 +12,7 @@ void Ledger::add(EventNumber event, const Entry& facts) {
   entry.begun = entry.begun || facts.begun;
   entry.spooled = entry.spooled || facts.spooled;
   entry.empty = entry.empty || facts.empty;
+  entry.old_key = entry.old_key || facts.old_key;
   if (facts.ordered) {
     const EventTime time = floor<std::chrono::milliseconds>(*facts.ordered);
     entry.ordered = std::min(entry.ordered.value_or(time), time);
@@ -39,6 +40,7 @@ void Ledger::add(const std::string& word) {
   if (kind == ".begun") add(event, {.begun = true});
   if (kind == ".spooled") add(event, {.spooled = true});
   if (kind == ".empty") add(event, {.empty = true});
+  if (kind == ".oldkey") add(event, {.old_key = true});
   if (kind == ".order" && fields >> ms && ms >> 48 == 0) add(event, {.ordered = EventTime{ms * 1ms}});
   if (kind == ".inherits" && fields >> id.ordinal) add(event, {.inherited = id.ordinal});
   if (kind == ".close" && fields >> id.ordinal >> std::hex >> id.random) add(event, {.recording = id});
@@ -47,11 +49,12 @@ void Ledger::add(const std::string& word) {
 std::set<std::string> Ledger::words() const {
   std::set<std::string> words;
   for (const auto& [event, entry] : events_) {
-    const auto& [begun, ordered, inherited, recording, spooled, empty] = entry;
+    const auto& [begun, ordered, inherited, recording, spooled, empty, old_key] = entry;
     words.insert(fmt::format("{}.{}", event, begun ? "begun" : "opened"));
     if (ordered) words.insert(fmt::format("{}-{}.order", event, ordered->time_since_epoch() / 1ms));
     if (spooled) words.insert(fmt::format("{}.spooled", event));
     if (empty) words.insert(fmt::format("{}.empty", event));
+    if (old_key) words.insert(fmt::format("{}.oldkey", event));
     if (inherited != 0) words.insert(fmt::format("{}-{}.inherits", event, inherited));
     if (recording)
       words.insert(fmt::format("{}-{}-{:x}.close", event, recording->ordinal, recording->random));

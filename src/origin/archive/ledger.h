@@ -23,6 +23,7 @@ class Ledger {
     std::optional<EventId> recording;  // Once it is closed. The ordinal is 0 if none was published.
     bool spooled = false;              // It was closed so, and yet a server had input for it.
     bool empty = false;                // It was closed so, and no server had any, as all have shown.
+    bool old_key = false;  // A server that had missed a change of the stream key admitted an encoder by it.
 
     bool operator==(const Entry&) const = default;
   };

@@ -66,29 +66,35 @@ std::optional<IncompleteMark> read_incomplete_mark(const Path& folder, const Cat
   return mark;
 }
 
-bool has_uncounted_events(const Path& folder) {
+Result<> count_old_events(const Path& folder) {
   const auto is_old = [](const ChunkFile& file) { return !names_runs(file.path); };
   const auto is_counted = [](const RunNote& note) { return note.run.event.random == 0; };
-  return std::ranges::any_of(list_archive(folder).value_or(std::vector<ChunkFile>{}), is_old) &&
-         std::ranges::none_of(read_run_notes(folder), is_counted);
+  const auto files = list_archive(folder);
+  const auto notes = read_run_notes(folder);
+  if (!files || !notes) return fail("{}", files ? notes.error() : files.error());
+  return std::ranges::any_of(*files, is_old) && std::ranges::none_of(*notes, is_counted)
+             ? note_ordinals(folder)
+             : Result<>{};
 }
 
-void note_ordinals(const Path& folder) {
+Result<> note_ordinals(const Path& folder) {
   const auto catalog = read_catalog(folder);
-  if (!catalog) return;
+  const auto notes = read_run_notes(folder);
+  if (!catalog || !notes) return fail("{}", catalog ? notes.error() : catalog.error());
   std::set<SegmentId> noted;
-  for (const RunNote& note : read_run_notes(folder)) noted.insert(note.run.first);
+  for (const RunNote& note : *notes) noted.insert(note.run.first);
   for (const StoredRun& run : catalog->runs()) {
     const RunId id{run.first, run.id.term, {catalog->events()[run.event].id.ordinal}};
     if (run.id.first == 0 && !noted.contains(run.first))
       write_run_note(folder, {id, run.began}).or_else(warn);
   }
+  return {};
 }
 
 void convert_old_formats(const Path& folder, const HighWater& stored, const HighWater& marked,
                          bool has_partners) {
   seal_old_terms(folder, stored, marked);
-  if (has_uncounted_events(folder)) note_ordinals(folder);
+  count_old_events(folder).or_else(warn);
   if (has_partners) replace_incomplete_mark(folder);
 }
 

@@ -26,8 +26,9 @@ struct IncompleteMark {
 [[nodiscard]] std::optional<IncompleteMark> read_incomplete_mark(const Path& folder, const Catalog& catalog);
 
 // Gives each run of formats 1 to 3 its event's ordinal for good.
-void note_ordinals(const Path& folder);
-[[nodiscard]] bool has_uncounted_events(const Path& folder);
+Result<> note_ordinals(const Path& folder);
+// The same, unless that has been done, or there is no such run.
+Result<> count_old_events(const Path& folder);
 
 // For a server that starts. `marked` is by its key's mark.
 void convert_old_formats(const Path& folder, const HighWater& stored, const HighWater& marked,

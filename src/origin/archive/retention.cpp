@@ -95,7 +95,9 @@ SegmentId floor_under(const ChunkFile& lowest, const Numbers& pruned) {
 
 // The writer of the own segments, that of the copies and `archive prune` may all be at it.
 Result<> remove_chunks(const Path& folder, Files all, std::set<const ChunkFile*> doomed, bool frees_room) {
-  const Numbers before = doomed.empty() ? Numbers{} : read_notes(folder).value_or(Notes{}).pruned;
+  const auto notes = doomed.empty() ? Notes{} : read_notes(folder);
+  if (!notes) return fail("{}", notes.error());
+  const Numbers& before = notes->pruned;
   Numbers pruned = before;
   std::set<const ChunkFile*> enclosed;
   for (const ChunkFile* lowest = all.data(); const ChunkFile* file : doomed) {

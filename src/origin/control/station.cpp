@@ -24,6 +24,13 @@ std::optional<Ledger> events_in(const api::SettingsStore& store) {
   return ledger;
 }
 
+// From when on the key before this one was surely replaced.
+Instant replaced_by(const api::Snapshot& now) {
+  constexpr Duration kClockDoubt = 2s;
+  return std::max(now.key_checked_at, host_now() - (wall_clock() - now.settings.set_at(api::kStreamKey))) +
+         kClockDoubt;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Station>> Station::open(const BroadcastOptions& options, const Identity& identity) {
@@ -174,6 +181,8 @@ void Station::follow(const api::Snapshot& now) {
   lock.unlock();
   if (std::exchange(is_renamed_, is_renamed(now)) != is_renamed(now)) show_addresses();
   if (std::exchange(stream_key_, now.stream_key) == now.stream_key) return;
+  if (!now.lacks_key && controls_.ingest.admitted_after(replaced_by(now)).value_or(std::nullopt))
+    controls_.events->note_old_key();
   controls_.ingest.set_key(stream_key_, now.key_checked_at).or_else(warn);
   if (now.lacks_key) warn(kLacksKey);
   room_->notice(now.lacks_key ? kLacksKey : "the stream key has changed");

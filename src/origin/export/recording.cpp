@@ -5,6 +5,7 @@
 #include "origin/archive/old_formats.h"
 #include "origin/archive/retention.h"
 #include "origin/archive/spooled_event.h"
+#include "origin/export/ledger_words.h"
 #include "origin/export/spare_losses.h"
 
 namespace mixcast {
@@ -51,9 +52,9 @@ struct Reading {
   Result<> outcome;
 };
 
-Reading read_runs(const Path& folder, std::span<const ChunkSummary> chunks, SegmentRange numbers, Notes notes,
-                  Editor& editor, const SegmentVisitor& visit) {
-  const std::set<RunNote> run_notes = read_run_notes(folder);
+Result<Reading> read_runs(const Path& folder, std::span<const ChunkSummary> chunks, SegmentRange numbers,
+                          Notes notes, Editor& editor, const SegmentVisitor& visit) {
+  const auto run_notes = read_run_notes(folder);
   StoredRuns runs;
   for (ChunkSummary chunk : chunks) {
     chunk.last = std::min(chunk.last, numbers.first - 1);
@@ -73,10 +74,12 @@ Reading read_runs(const Path& folder, std::span<const ChunkSummary> chunks, Segm
     runs.add(chunk);
   }
   // Retention may have gone on meanwhile.
-  notes.pruned += read_notes(folder).value_or(Notes{}).pruned;
-  return {{std::move(runs), std::move(notes), run_notes, silence_in(folder)},
-          editor.finish(),
-          std::move(outcome)};
+  const auto later = read_notes(folder);
+  if (!later) return fail("{}", later.error());
+  notes.pruned += later->pruned;
+  return make_catalog(folder, std::move(runs), std::move(notes), run_notes).map([&](Catalog catalog) {
+    return Reading{std::move(catalog), editor.finish(), std::move(outcome)};
+  });
 }
 
 void drop_spares_of_lost_beginning(EditList& list, const std::map<std::size_t, Held::Edge>& first_cuts,
@@ -150,7 +153,9 @@ Result<Recording> Recording::open(const Path& folder, const Excerpt& excerpt, co
   const auto go_on = [&](const Segment&) {
     return stop.stop_requested() ? fail("the read was stopped") : Result<>{};
   };
-  auto [catalog, list, read] = read_runs(folder, *chunks, scope.numbers, evidence->notes, editor, go_on);
+  auto reading = read_runs(folder, *chunks, scope.numbers, evidence->notes, editor, go_on);
+  if (!reading) return fail("{}", reading.error());
+  auto& [catalog, list, read] = *reading;
   if (!read && (list.clips.empty() || stop.stop_requested())) return fail("{}", read.error());
   if (list.clips.empty() && by_numbers) return fail("--segments: none of those is in the archive");
 
@@ -283,6 +288,9 @@ Result<> Recording::judge(const Excerpt& excerpt, const EditList& list, const Cl
                       to_local_time(clip.born)));
   }
   if (!clips_.empty()) holes_.merge(name_guesses(list, clips_, playlist_, catalog));
+  if (!clips_.empty() && !excerpt.event.empty())
+    std::ranges::copy(name_other_parts(clips_.front().segment, catalog), std::back_inserter(remarks_));
+  holes_.merge(name_old_keys(folder_, playlist_, catalog));
   holes_.merge(name_repeats(list, playlist_, catalog));
   holes_.merge(name_losses(spare_losses_, list, range, catalog));
   return range.opening ? judge_opening(doubts, *range.opening, list, catalog) : Result<>{};
@@ -398,8 +406,7 @@ std::vector<std::string> Recording::missing() const {
 }
 
 Result<> prune_recording(const Path& folder, std::uint64_t keep_bytes) {
-  note_ordinals(folder);
-  return prune_archive(folder, keep_bytes, Zeros::kLeaveOut);
+  return note_ordinals(folder).and_then([&] { return prune_archive(folder, keep_bytes, Zeros::kLeaveOut); });
 }
 
 Result<std::set<std::string>> list_segments(const Path& folder, const SegmentVisitor& visit) {
@@ -407,9 +414,10 @@ Result<std::set<std::string>> list_segments(const Path& folder, const SegmentVis
   if (!evidence) return fail("{}", evidence.error());
   Editor editor;
   Result<> visited;
-  const auto [catalog, list, read] =
-      read_runs(folder, {}, {}, evidence->notes, editor,
-                [&](const Segment& segment) { return visited = visit(segment); });
+  const auto reading = read_runs(folder, {}, {}, evidence->notes, editor,
+                                 [&](const Segment& segment) { return visited = visit(segment); });
+  if (!reading) return fail("{}", reading.error());
+  const auto& [catalog, list, read] = *reading;
 
   std::set<std::string> holes;
   if (!read) holes.insert(read.error());

@@ -174,11 +174,11 @@ void Member::note_forgotten(Instant now, SegmentId number, Term term) {
     note_witnessed(number, 0);
 }
 
-// An empty disk has no note of the last event's end. What it lacks of that event must not fail the next.
+// An empty or old disk has no note of the last event's end. What it lacks of that event must not fail the
+// next.
 bool Member::knows_end_at(SegmentId last) const {
   const Shelf& shelf = copier_.shelf();
-  return shelf.notes().ends.contains(last) ||
-         (last != 0 && (last == last_owed_ || (shelf.stored().number == 0 && last == last_end_)));
+  return shelf.notes().ends.contains(last) || (last != 0 && (last == last_owed_ || last == last_end_));
 }
 
 void Member::note_terms(Instant now, std::optional<EventTime> clock) {

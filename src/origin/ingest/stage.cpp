@@ -133,7 +133,10 @@ std::unique_ptr<Stage::Turn> Stage::claim(const std::string& who, std::function<
     return nullptr;
   }
   auto turn = std::make_unique<Turn>(*this, who, std::move(hang_up));
-  if (key) turn->showed_key_at_ = host_now();
+  if (key) {
+    admitted_at_ = turn->showed_key_at_ = host_now();
+    admitted_ = {turn->id_, who, true};
+  }
   turn_ = turn.get();
   return turn;
 }
@@ -172,6 +175,11 @@ void Stage::set_key(std::string key, Instant old_held_at) {
   if (turn_ == nullptr || turn_->showed_key_at_ <= old_held_at) return;
   tell_refusal(turn_->who_, "its stream key has been replaced, perhaps before it connected");
   hang_up(lock);
+}
+
+std::optional<Stage::Publisher> Stage::admitted_after(Instant time) {
+  const std::lock_guard lock{mutex_};
+  return admitted_at_ > time ? std::optional{admitted_} : std::nullopt;
 }
 
 void Stage::hang_up(std::unique_lock<std::mutex>& lock) {

@@ -121,6 +121,8 @@ class Stage {
   // The stream key is asked of each new connection, so a change spares the publisher. But one that came after
   // `old_held_at`, on this host's clock, may have shown a key that was replaced already, and is dropped.
   void set_key(std::string key, Instant old_held_at = kNever);
+  // The last publisher that showed a key, if that was after this time. It may have left.
+  [[nodiscard]] std::optional<Publisher> admitted_after(Instant time);
   [[nodiscard]] std::string key();
   [[nodiscard]] bool is_key(const std::string& shown);
 
@@ -132,6 +134,8 @@ class Stage {
   std::string key_;
   std::condition_variable freed_;
   Turn* turn_ = nullptr;
+  Publisher admitted_;
+  Instant admitted_at_ = kLongAgo;
 };
 
 }  // namespace mixcast::ingest

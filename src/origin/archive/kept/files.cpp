@@ -177,9 +177,11 @@ std::optional<Held> cuts_in(const Path& file) {
   return held ? held : edges_of(file);
 }
 
-std::set<EventTime> births_of_kept(const Path& data) {
+Result<std::set<EventTime>> births_of_kept(const Path& data) {
+  const auto files = list_owed(data);
+  if (!files) return fail("{}", files.error());
   std::set<EventTime> births;
-  for (const Path& file : list_owed(data).value_or(std::set<Path>{})) {
+  for (const Path& file : *files) {
     if (const auto held = read_held(file)) births.insert({held->first.born, held->last.born});
   }
   return births;

@@ -97,7 +97,7 @@ void raise_marks(const Path& data, Disk& disk);
 Result<std::set<Path>> list_owed(const Path& data);
 
 // Of the first and the last cut of each file.
-[[nodiscard]] std::set<EventTime> births_of_kept(const Path& data);
+Result<std::set<EventTime>> births_of_kept(const Path& data);
 
 // A file that is gone, or of which a part cannot be read.
 struct KeptLoss {

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "origin/archive/archive_reader.h"
+#include "origin/failover/host/insist.h"
 
 namespace mixcast::standby {
 namespace {
@@ -22,13 +23,15 @@ Library::Library(Path data, Retention retention, Mailbox& mailbox)
       mailbox_(mailbox),
 
       vouch_file_(VouchFile::open(data_).or_else(warn)) {
-  reader_.post([this](const std::stop_token&) { take_stock(); });
+  reader_.post([this](const std::stop_token& stop) {
+    if (auto chunks = insist_on([this] { return summarize_archive(data_); }, stop))
+      take_stock(std::move(*chunks));
+  });
 }
 
 // Damage is no failure here: what cannot be read is not held, and so is copied again. Only the newest chunks
 // are read. The others count as whole until verify() finds otherwise.
-void Library::take_stock() {
-  std::vector<ChunkSummary> chunks = summarize_archive(data_).value_or(std::vector<ChunkSummary>{});
+void Library::take_stock(std::vector<ChunkSummary> chunks) {
   SegmentId from = 0;
   for (std::uint64_t bytes = 0; const ChunkSummary& chunk : std::views::reverse(chunks)) {
     if (std::exchange(bytes, bytes + chunk.file.bytes) < kReadAtStart) from = chunk.head.id;

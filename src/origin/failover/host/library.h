@@ -20,7 +20,7 @@ class Library {
   void inspect(bool probe);
 
  private:
-  void take_stock();
+  void take_stock(std::vector<ChunkSummary> chunks);
   void verify(const ChunkSummary& summary);
   Result<> store(std::span<const Segment> copies);
 

@@ -48,10 +48,12 @@ WasRead floor_over(SegmentId first, SegmentId last) {
 }  // namespace
 
 // It reads only the marks. The scrubber finds what a file lacks all the same.
-std::vector<Input> SpareStore::take_stock() {
+Result<std::vector<Input>> SpareStore::take_stock() {
+  const auto files = list_owed(data_);
+  if (!files) return fail("{}", files.error());
   std::vector<Input> news;
   Stock stock;
-  for (const Path& file : list_owed(data_).value_or(std::set<Path>{})) {
+  for (const Path& file : *files) {
     const std::optional<Held> stored = cuts_in(file);
     const std::optional<Held> held = read_held(file);
     if (stored) {

@@ -20,7 +20,7 @@ class SpareStore {
  public:
   SpareStore(Path data, Disk& disk) : data_(std::move(data)), disk_(disk) {}
 
-  [[nodiscard]] std::vector<Input> take_stock();
+  Result<std::vector<Input>> take_stock();
   [[nodiscard]] std::vector<Input> carry_out(const Read& read);
   [[nodiscard]] std::vector<Input> carry_out(const Write& write);
   [[nodiscard]] std::vector<Input> carry_out(const Note& note);

@@ -1,10 +1,16 @@
 #include "origin/failover/host/spares.h"
 
+#include "origin/failover/host/insist.h"
+
 namespace mixcast::standby {
 
 Spares::Spares(const Path& data, const std::vector<Address>& partners, KeeperThread& keeper, Links& links)
     : keeper_(keeper), links_(links), copier_(partners), store_(data, disk_) {
-  post([this] { return News{.inputs = store_.take_stock()}; });
+  worker_.post([this](const std::stop_token& stop) {
+    auto stock = insist_on([this] { return store_.take_stock(); }, stop);
+    const std::lock_guard lock{mutex_};
+    if (stock) news_.push_back({.inputs = std::move(*stock)});
+  });
 }
 
 void Spares::advance(Instant now, bool ends, std::optional<Rate> rate) {

@@ -1,0 +1,39 @@
+#include "origin/export/ledger_words.h"
+
+#include "origin/archive/ledger.h"
+
+namespace mixcast {
+
+std::set<std::string> name_old_keys(const Path& folder, std::span<const Clip> playlist,
+                                    const Catalog& catalog) {
+  const auto ledger = read_ledger(folder);
+  if (!ledger) return {ledger.error()};
+  std::set<EventNumber> events;
+  for (const Clip& clip : playlist) {
+    if (clip.stretch == 0) events.insert(number_of(catalog.run_below(clip.segment)->id.event));
+  }
+  if (events.empty() && !playlist.empty()) events.insert(ledger->running_at(playlist.front().born));
+  std::set<std::string> named;
+  for (const EventNumber event : events) {
+    if (!(*ledger)[event].old_key) continue;
+    named.insert(
+        fmt::format("the API's event {} may have video that was sent with a replaced stream key, to a server "
+                    "that had missed the change",
+                    event));
+  }
+  return named;
+}
+
+std::vector<std::string> name_other_parts(SegmentId segment, const Catalog& catalog) {
+  const Catalog::Entry& own = catalog.events()[catalog.run_below(segment)->event];
+  std::vector<std::string> named;
+  for (const Catalog::Entry& other : catalog.events()) {
+    if (own.number == 0 || other.number != own.number || other.id.ordinal == own.id.ordinal) continue;
+    named.push_back(fmt::format(
+        "no End parts this from event {}, but only a break of over 30 minutes, or a clock that leapt",
+        other.id.ordinal));
+  }
+  return named;
+}
+
+}  // namespace mixcast
