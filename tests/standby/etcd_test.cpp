@@ -5,6 +5,7 @@
 
 #include <thread>
 
+#include "platform/http/server.h"
 #include "platform/net/socket_address.h"
 #include "platform/os/system.h"
 
@@ -39,6 +40,21 @@ TEST(Etcd, AMemberThatHangsDoesNotHoldUpTheCall) {
   EXPECT_EQ(etcd->compare_and_swap("key", {}).value_or(Etcd::Entry{}).revision, 7);
   shutdown(answering.fd.get(), SHUT_RDWR);
   hanging.reset();
+}
+
+TEST(Etcd, ALoginMayTakeLongerThanACall) {
+  const auto respond = [](const http::Request& request) {
+    http::Response response{.type = "application/json", .body = R"({"token":"t"})"};
+    if (!request.path.ends_with("authenticate")) return response;
+    response.hold = 900ms;
+    response.await = [] { return std::optional<http::Response>{}; };
+    return response;
+  };
+  const auto server = http::Server::start(Address::loopback(0), respond, {.max_body_bytes = 1000});
+  auto etcd = Etcd::open({.urls = {"http://" + server->address().to_string()}, .user = "show"});
+  const Instant limit = host_now() + 30s;
+  while (!etcd->read("key") && host_now() < limit) std::this_thread::sleep_for(50ms);
+  EXPECT_LT(host_now(), limit);
 }
 
 }  // namespace

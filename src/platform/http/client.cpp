@@ -113,11 +113,15 @@ Client::Client(Client&&) noexcept = default;
 Client::~Client() = default;
 
 Result<Client::Answer> Client::post(const std::string& path, const std::string& body,
-                                    const std::string& authorization, Duration patience) {
+                                    const std::string& authorization, Duration patience,
+                                    const std::stop_token& stop) {
   Fields fields{{"Content-Type", "application/json"}};
   if (!authorization.empty()) fields.emplace_back("Authorization", authorization);
-  return connection_->exchange(
-      path, {.fields = fields, .body = &body, .max_body_bytes = kMaxAnswerToPost, .patience = patience});
+  return connection_->exchange(path, {.fields = fields,
+                                      .body = &body,
+                                      .max_body_bytes = kMaxAnswerToPost,
+                                      .patience = patience,
+                                      .stop = stop});
 }
 
 Result<Client::Answer> Client::get(const std::string& path, std::size_t max_bytes, Duration patience,

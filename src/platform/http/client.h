@@ -40,7 +40,7 @@ class Client {
 
   // After a failure the request may or may not have been carried out.
   Result<Answer> post(const std::string& path, const std::string& body, const std::string& authorization,
-                      Duration patience);
+                      Duration patience, const std::stop_token& stop = {});
   // `patience` begins anew with each call of `progress`. A stop makes it fail at once.
   Result<Answer> get(const std::string& path, std::size_t max_bytes, Duration patience,
                      const std::stop_token& stop, Progress progress = {});

@@ -18,6 +18,9 @@ constexpr Duration kHeadStart = 150ms;  // Of each member over the next.
 // a key for the hundredth time since the last compaction has etcd drop all but the newest revisions.
 constexpr std::int64_t kWritesPerCompaction = 100;
 constexpr std::int64_t kRevisionsKept = 2000;
+// etcd hashes a password for each login, also one that was given up. So one that fails gets twice the time,
+// up to so many times that of a call.
+constexpr int kLongestLogin = 8;
 constexpr int kBase64 = sodium_base64_VARIANT_ORIGINAL;
 
 std::string to_base64(const std::string& bytes) {
@@ -90,7 +93,8 @@ class Etcd::Member {
   // False if an earlier call still hangs.
   bool begin(std::shared_ptr<Race> race, std::size_t index, const std::string& method, const Json& request) {
     if (busy_.exchange(true)) return false;
-    worker_.post([=, this](const std::stop_token&) {
+    worker_.post([=, this](const std::stop_token& stop) {
+      stop_ = stop;
       Result<Json> answer = ask(method, request);
       if (answer) compact_if_due(*answer);
       busy_ = false;
@@ -109,10 +113,10 @@ class Etcd::Member {
   // A token is kept through other failures, since a login slows a failover.
   Result<Json> ask(const std::string& method, const Json& request) {
     if (!token_.empty()) {
-      Result<Json> answer = post(method, request);
+      Result<Json> answer = post(method, request, config_.patience);
       if (!token_.empty()) return answer;
     }
-    return log_in().and_then([&] { return post(method, request); });
+    return log_in().and_then([&] { return post(method, request, config_.patience); });
   }
 
   // On a connection of its own, so that no renewal waits for it.
@@ -132,9 +136,9 @@ class Etcd::Member {
     });
   }
 
-  Result<Json> post(const std::string& method, const Json& request) {
+  Result<Json> post(const std::string& method, const Json& request, Duration patience) {
     const std::string body = request.dump(-1, ' ', false, Json::error_handler_t::replace);
-    const auto answer = client_.post("/v3/" + method, body, token_, config_.patience);
+    const auto answer = client_.post("/v3/" + method, body, token_, patience, stop_);
     // etcd's versions refuse an old token with various statuses, but with 503 only when there is no leader.
     if (answer && answer->status != 200 && answer->status != 503) token_.clear();
     return answer.and_then(read_answer);
@@ -142,14 +146,18 @@ class Etcd::Member {
 
   Result<> log_in() {
     if (config_.user.empty() || !token_.empty()) return {};
-    return post("auth/authenticate", {{"name", config_.user}, {"password", config_.password}})
-        .map([&](const Json& answer) { token_ = text_at(answer, "/token"); });
+    const auto login =
+        post("auth/authenticate", {{"name", config_.user}, {"password", config_.password}}, login_patience_);
+    if (!login) login_patience_ = std::min(2 * login_patience_, kLongestLogin * config_.patience);
+    return login.map([&](const Json& answer) { token_ = text_at(answer, "/token"); });
   }
 
   std::string url_;
   EtcdConfig config_;
   http::Client client_;
   std::string token_;
+  Duration login_patience_ = 2 * config_.patience;
+  std::stop_token stop_;
   std::atomic<bool> busy_ = false;
   bool was_denied_ = false;  // Only for the compactor.
   Worker compactor_;
@@ -162,6 +170,7 @@ Etcd::~Etcd() = default;
 
 Result<Etcd> Etcd::open(const EtcdConfig& config) {
   Etcd etcd;
+  etcd.patience_ = config.patience;
   for (const std::string& url : config.urls) {
     auto member = http::Client::open(url, config.tls);
     if (!member) return fail("{}", member.error());
@@ -225,7 +234,9 @@ Result<Json> Etcd::call(const std::string& method, const Json& request) {
   }
   // The first that fails is free for another try, which may fare better than those that still hang.
   const int failures = race->failures;
-  race->news.wait(lock, [&] { return race->answer || race->failures == asked || race->failures > failures; });
+  // A slow login goes on without us.
+  race->news.wait_for(lock, 2 * patience_,
+                      [&] { return race->answer || race->failures == asked || race->failures > failures; });
   if (race->answer) first_ = race->winner;
   return race->answer;
 }

@@ -55,6 +55,7 @@ class Etcd {
   Result<Json> call(const std::string& method, const Json& request);
 
   std::vector<std::unique_ptr<Member>> members_;
+  Duration patience_{};
   std::size_t first_ = 0;  // The one that answered last.
 };
 
