@@ -3,6 +3,7 @@
 #include "origin/archive/evidence.h"
 #include "origin/archive/kept/files.h"
 #include "origin/archive/ledger.h"
+#include "origin/failover/host/insist.h"
 
 namespace mixcast {
 
@@ -28,7 +29,7 @@ std::optional<EventTime> last_moment(const Path& data, const Archive& archive, c
 }
 
 LonePast lone_past(const Path& data, const Archive& archive, const KeyMark& mark) {
-  LonePast past{.notes = read_notes(data).value_or(Notes{}),
+  LonePast past{.notes = standby::insist_on([&] { return read_notes(data); }, {}).value(),
                 .stored = archive.high_water().number,
                 .marked = mark.found().number,
                 .marked_at = mark.found().time,

@@ -62,6 +62,28 @@ describe("End", { concurrency: true }, () => {
     assert.equal(await show.mixcast("archive", "export", "--data", "data1", "--event", "last", "--out", "part.ts").exited, 1);
   });
 
+  story("names the match that a cut-off primary has stored", async (day) => {
+    await day.start(0, 1);
+    const [primary, standby] = await day.elected();
+    await day.ask(standby, "GET", "events/1");
+    const signal = (name, ...programs) => programs.forEach(({ child }) => child.kill(name));
+    signal("SIGSTOP", day.pair.etcd, day.pair.servers[standby]);
+    await day.play(1, primary);
+    await sleep(2000);
+    signal("SIGSTOP", day.pair.servers[primary]);
+    signal("SIGCONT", day.pair.etcd, day.pair.servers[standby]);
+    await until("it has ended", async () => (await day.apis[standby].ask("POST", "events/1/end")).body.state?.startsWith("end"));
+    signal("SIGCONT", day.pair.servers[primary]);
+    for (const index of [standby, primary]) await day.expectExport(index, (await day.ask(index, "POST", "events/1/end")).recording, 1);
+  });
+
+  story("of an empty match is answered by a standby that exits at the end", async (day, show) => {
+    show.atEventEnd = ["--exit-at-end"];
+    await day.start(0, 1);
+    const [, standby] = await day.elected();
+    assert.deepEqual(await day.ask(standby, "POST", "events/1/end"), ended(1, null));
+  });
+
   story("of an empty match stays confirmed without the partner", async (day) => {
     await day.start(0, 1);
     await day.elected();

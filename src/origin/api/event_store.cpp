@@ -11,7 +11,8 @@ namespace {
 
 constexpr Duration kPollPeriod = 250ms;
 constexpr Duration kReadingPeriod = 1s;
-constexpr Duration kLongestAnswer = 15s;
+constexpr Duration kShortestHold = 14s;  // Of a request that waits for its verdict.
+constexpr Duration kLatestRepeat = 30s;
 constexpr Duration kAbsence = 3s;  // Partners that are level say so each second.
 constexpr int kMostSwaps = 20;
 
@@ -30,6 +31,27 @@ Ledger parse_ledger(std::string_view text) {
   std::istringstream words{std::string{text}};
   for (std::string word; words >> word;) ledger.add(word);
   return ledger;
+}
+
+// An earlier version that has run in between uses ids again.
+void add_inherited(Ledger& ledger, const Ledger& inherited) {
+  for (const auto& [event, facts] : inherited.events()) {
+    if (!ledger.is_closed(event) || ledger[event].ordered == EventTime{}) ledger.add(event, facts);
+  }
+}
+
+// What a primary that was cut off had stored of an event, by the time that its partner ended that without
+// video.
+const Catalog::Entry* find_unheard_run(EventNumber event, const Ledger::Entry& facts,
+                                       const Catalog& catalog) {
+  const auto found = std::ranges::find(catalog.events(), event, &Catalog::Entry::number);
+  return found != catalog.events().end() && facts.ordered >= found->began ? &*found : nullptr;
+}
+
+// Video that goes on beyond the End may be the next match. It gets no end, so its export says so.
+Result<> store_missed_end(const Path& data, const Catalog::Entry& video, EventTime ordered) {
+  if (video.end || video.last_born > ordered + kDatingDoubt) return {};
+  return write_note(data, end_note(video.highest, ordered, video.id));
 }
 
 }  // namespace
@@ -56,7 +78,7 @@ EventStore::EventStore(Config config, Ledger saved, std::optional<standby::Etcd>
       etcd_(std::move(etcd)),
       events_{.ledger = saved, .is_current = !etcd_, .is_complete = !etcd_},
       saved_(std::move(saved)) {
-  events_.ledger.add(config_.inheritance().value_or(Ledger{}));
+  add_inherited(events_.ledger, config_.inheritance().value_or(Ledger{}));
   // What the archive adds is stored, and told of, only after start().
   Events first = events_;
   if (const auto catalog = read_catalog(config_.data)) first.ledger.learn_from(*catalog);
@@ -122,7 +144,7 @@ void EventStore::order_end(EventNumber event, EventTime time, Done done) {
     if (event != newest && !ledger.events().contains(event)) return done(no_such_event(event, newest));
     if (event == newest) events_.ledger.add(event, {.ordered = time});
     if (!etcd_) held_.insert(event);
-    if (!events_.exports(event)) asked_[event] = host_now();
+    events_.exports(event) ? void(asked_.erase(event)) : void(asked_[event] = host_now());
     publish();
     done({});
   });
@@ -242,7 +264,9 @@ void EventStore::read_archive() {
   }
   find_spooled(next, *catalog);
   for (const auto& [event, before] : events_.ledger.events()) {
-    const bool is_news = !before.recording || served.contains(event) || before.spooled != next[event].spooled;
+    const bool is_news = !before.recording || served.contains(event) ||
+                         before.spooled != next[event].spooled ||
+                         (before.spooled && before.recording != next[event].recording);
     if (next.is_closed(event) && is_news) on_closed_(event, next.recording_of(event));
   }
   if (const auto event = std::exchange(opened_, std::nullopt)) next.inherit(*event, *catalog);
@@ -254,8 +278,13 @@ void EventStore::read_archive() {
 void EventStore::find_spooled(Ledger& ledger, const Catalog& catalog) {
   const Instant level = level_at_;
   for (const auto known = ledger.events(); const auto& [event, facts] : known) {
-    if (!facts.recording || facts.recording->ordinal != 0) continue;
+    if (!facts.recording || (facts.recording->ordinal != 0 && !facts.spooled)) continue;
     const Instant since = unpublished_since_.try_emplace(event, host_now()).first->second;
+    if (const Catalog::Entry* video = find_unheard_run(event, facts, catalog)) {
+      ledger.add(event, {.recording = video->id, .spooled = true});
+      if (level >= since) store_missed_end(config_.data, *video, *facts.ordered).or_else(warn);
+      continue;
+    }
     const auto span = span_of(event, ledger, catalog);
     const Result<bool> has_input = span ? has_spooled_input(config_.data, *span, catalog) : false;
     if (!has_input) {
@@ -279,9 +308,11 @@ void EventStore::judge_empty(EventNumber event) {
   }
 }
 
+// A server that exits at the End stays until a request has got its verdict, or nobody asks any more.
 bool EventStore::owes_verdict() const {
-  return !stop_requested() && std::ranges::any_of(trials_, [&](const auto& each) {
-    return asked_.contains(each.first) && !each.second.has_verdict();
+  return !stop_requested() && std::ranges::any_of(asked_, [&](const auto& each) {
+    return events_.ledger.is_closed(each.first) &&
+           (!events_.holes.contains(each.first) || events_.exports(each.first));
   });
 }
 
@@ -296,7 +327,7 @@ bool EventStore::is_held(EventId recording, Instant asked, const Catalog& catalo
 void EventStore::try_exports(const Catalog& catalog) {
   forget_stale_trials();
   for (const auto& [event, since] : asked_) {
-    if (!events_.ledger.is_closed(event)) continue;
+    if (!events_.ledger.is_closed(event) || events_.exports(event)) continue;
     const EventId recording = events_.ledger.recording_of(event);
     if (recording.ordinal == 0) {
       judge_empty(event);
@@ -309,7 +340,8 @@ void EventStore::try_exports(const Catalog& catalog) {
     if (events_.exports(event)) trials_.erase(event);
   }
   std::erase_if(asked_, [&](const auto& each) {
-    return events_.exports(each.first) || host_now() - each.second > kLongestAnswer;
+    const Duration age = host_now() - each.second;
+    return (events_.exports(each.first) && age < kShortestHold) || age > kLatestRepeat;
   });
 }
 
@@ -339,7 +371,7 @@ Outcome<> EventStore::sync() {
     inherited = config_.inheritance();
   }
   if (!inherited && events_.ledger.newest() == 0) return lacks_etcd("the settings have yet to be read");
-  events_.ledger.add(inherited.value_or(Ledger{}));
+  add_inherited(events_.ledger, inherited.value_or(Ledger{}));
   events_.is_current = events_.is_complete = true;
   return {};
 }
@@ -359,7 +391,8 @@ Result<> EventStore::save(const Ledger& all) {
 // What was found of an event without video says nothing of the recording that it has got since.
 void EventStore::forget_stale_trials() {
   for (const auto& [event, facts] : events_.ledger.events()) {
-    if (!facts.spooled || !seen_spooled_.insert(event).second) continue;
+    const EventId recording = events_.ledger.recording_of(event);
+    if (std::exchange(tried_[event], recording) == recording) continue;
     events_.holes.erase(event);
     trials_.erase(event);
   }

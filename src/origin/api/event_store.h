@@ -108,7 +108,7 @@ class EventStore {
   std::map<EventNumber, Instant> asked_;  // Events whose End is not answered yet, and since when.
   std::set<EventNumber> held_;  // Closed ones of which no partner is known to have more than this disk.
   std::map<EventNumber, ExportTrial> trials_;
-  std::set<EventNumber> seen_spooled_;
+  std::map<EventNumber, EventId> tried_;  // The recording that each verdict is about.
   // Of events without a recording: what partners show from then on is all that they have.
   std::map<EventNumber, Instant> unpublished_since_;
   EventNumber entered_ = 0;                        // By this process, last.

@@ -12,7 +12,9 @@ Result<EventMap> EventMap::read(const Path& folder, const EventMap& before) {
   if (!chunks) return fail("{}", chunks.error());
   StoredRuns runs;
   for (const ChunkSummary& chunk : *chunks) runs.add(chunk);
-  const Catalog catalog{std::move(runs), std::move(*notes), read_run_notes(folder), silence_in(folder)};
+  const auto made = make_catalog(folder, std::move(runs), std::move(*notes), read_run_notes(folder));
+  if (!made) return fail("{}", made.error());
+  const Catalog& catalog = *made;
 
   EventMap map;
   if (catalog.events().empty()) return map;
