@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "protocol/tracking/announcer/run_start.h"
+#include "tests/support/known_issue.h"
 #include "tests/tracker/harness.h"
 
 namespace mixcast::tracker_test {
@@ -234,6 +235,8 @@ TEST_F(Restart, GoesOnFromItsOwnFolderOnceFastClocksHaveBeenSetRight) {
   EXPECT_GT(jump, 0s);
   EXPECT_LT(jump, 11s);
   EXPECT_LT(waited, 4s);
+  // A later start that has only true clocks to go by falls back by that step.
+  known_issue([&] { EXPECT_LT(jump, 1s); });
 }
 
 TEST(Partners, GoByTheEarlierOfTheirClocksUnlessTheDiskRefutesIt) {
