@@ -9,16 +9,8 @@ using namespace tracking;
 constexpr Duration kPatience = 1500ms;
 // And a browser this much longer: its channel takes five round trips to open.
 constexpr Duration kChannelOpening = 1500ms;
-constexpr Duration kQuickRetry = 150ms;
-// In a channel, each costs the tracker an acknowledgement too.
-constexpr Duration kBrowserRetry = 700ms;
-// Quick retries outlast an ordinary network cut. Then they slow down.
-constexpr int kQuickAsks = 200;
-constexpr int kQuickAsksWhileFed = 3;
 constexpr int kAsksBeforeLastResort = 2;
 constexpr Duration kOriginCheck = 80ms;
-constexpr Duration kSlowRetry = 1s;
-constexpr Duration kFedFor = 500ms;
 // From here on a viewer gives segments up early. Only round trips of over a second leave so much, so asking
 // again after each answer costs at most a request a second.
 constexpr Duration kGreatDoubt = 850ms;
@@ -407,36 +399,6 @@ void TrackerClient::note_version(const Datagram& datagram) {
 }
 
 // One tracker is enough while it answers. After that, all are asked.
-void TrackerClient::ask(Instant now) {
-  const std::size_t start = random_.below(sessions_.size());
-  TrackerSession* chosen = nullptr;
-  for (std::size_t i = 0; i < sessions_.size() && !chosen && asks_ == 0 && joined_; ++i) {
-    TrackerSession& session = sessions_[(start + i) % sessions_.size()];
-    if (session.responsive()) chosen = &session;
-  }
-  for (TrackerSession& session : sessions_) {
-    if (!chosen || chosen == &session) session.ask_for_candidates();
-  }
-  ++asks_;
-  last_unanswered_ = heard_ < last_ask_ ? last_ask_ : kNever;
-  last_ask_ = now;
-  echo_asks_ = false;
-}
-
-Instant TrackerClient::next_ask() const {
-  if (!wanting_) return kNever;
-  if (asks_ == 0) return may_ask_;
-  Duration quick = reaches_browsers_ ? kBrowserRetry : kQuickRetry;
-  Duration patient = kSlowRetry;
-  for (const TrackerSession& session : sessions_) {
-    quick = std::max(quick, std::min<Duration>(session.round_trip() * 5 / 4, kSlowRetry));
-    patient = std::max(patient, session.heartbeat() / 2);
-  }
-  // If the stream still comes, it is the trackers that are gone, and the whole audience is waiting for them.
-  if (rescheduled_ - last_birth_ < kFedFor) return last_ask_ + (asks_ < kQuickAsksWhileFed ? quick : patient);
-  return last_ask_ + (asks_ < kQuickAsks ? quick : kSlowRetry);
-}
-
 void TrackerClient::report_refusal(Instant now) {
   Refusal refusal = Refusal::kNone;
   Instant retry = kNever;
@@ -448,33 +410,6 @@ void TrackerClient::report_refusal(Instant now) {
   push_news(RetryLater{after, wallet_.flaw() ? std::string{reason_for(*wallet_.flaw())}
                                              : version_mismatch().value_or(reason_for(refusal))});
   patience_ends_ = now + std::max(after, kPatience) + 500ms;
-}
-
-Request TrackerClient::request_for(Instant now, TrackerSession& session) {
-  Request request{.id = self_,
-                  .edition = edition(),
-                  .leaving = leaving_,
-                  .reach = reach(),
-                  .mapped_port = mapped_port(),
-                  .presence = presence_,
-                  .sought = sought_};
-  if (beacon_ && session.has_cookie() && (session.lacks_clock() || session.edition() < edition())) {
-    request.retelling = retelling(now);
-    request.receipt = highest_receipt();
-  } else if (session.owes_receipt()) {
-    request.receipt = receipts_->earlier;
-  }
-  const bool was_ignored = !session.matcher().answered();
-  session.complete(now, request);
-  wallet_.complete(now, session, request);
-  // Our cookie may no longer hold, and in a forged flood the origin's own tracker has new ones only for
-  // these.
-  request.padded |= session.address() == origin_ && was_ignored && !reaches_browsers_;
-  return request;
-}
-
-Retelling TrackerClient::retelling(Instant now) const {
-  return {{*beacon_, beacon_signature_}, clock_.latest(now)};
 }
 
 const TrackerClient::Extras& TrackerClient::extras() const {

@@ -127,6 +127,9 @@ class TrackerClient {
   [[nodiscard]] Duration silence(Instant now) const { return heard_ == kNever ? 0ms : now - heard_; }
 
  private:
+  static constexpr Duration kQuickRetry = 150ms;
+  static constexpr Duration kFedFor = 500ms;
+
   using Reply = tracking::Reply;
   // What most clients never have.
   struct Extras {
