@@ -11,9 +11,10 @@ servers=("$@")
 # ask SERVER METHOD PATH [JSON]. Every request is safe to repeat, and only 200 means that it is done.
 # An event with holes has ended too, and the next match must not wait for it.
 ask() {
-  local answer
+  local answer unanswered=0
   until [[ ${answer:-} = *200 || ${answer:-} = *'"holes"'*202 ]]; do
     answer=$(curl -sS --fail-with-body --retry 5 --retry-connrefused -w '%{http_code}' --oauth2-bearer "$TOKEN" -X "$2" ${4:+--json "$4"} "$1/$3") ||
+      [[ $? = 5[26] && $((++unanswered)) -le 5 ]] || # The server has closed the connection, as in a restart.
       { echo "$2 $3: $answer" >&2; return 1; }
   done
   grep . <<<"${answer%???}" | tail -n 1

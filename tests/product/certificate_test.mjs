@@ -5,6 +5,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { connect } from "node:tls";
 
+import { Api } from "./api.mjs";
 import { startEdge } from "./edges.mjs";
 import { Show, until } from "./harness.mjs";
 
@@ -54,6 +55,21 @@ test("an expired certificate is not healthy, and a renewed one is used once both
     install(show, "renewed.key");
     await until("the renewed one is shown", async () => (await nameAt(edge.url)) === "renewed");
     await until("the edge is healthy", async () => (await health()).ok);
+  }));
+
+test("an event begins while only one file of the pair is renewed", () =>
+  Show.of(async (show) => {
+    await issue(show, "old");
+    await issue(show, "renewed");
+    for (const file of ["old.pem", "old.key"]) install(show, file);
+    await show.broadcast("--input", `rtmp://${show.origin}:1935`, "--no-port-mapping", "--exit-at-end=false", "--web", `${show.origin}:8080`, ...FLAGS);
+    const api = new Api(show.control);
+    install(show, "renewed.pem");
+    await api.ok("POST", "events/1/end");
+    await api.ok("PUT", "events/2");
+    assert.equal(await nameAt(show.page), "old");
+    install(show, "renewed.key");
+    await until("the renewed one is shown", async () => (await nameAt(show.page)) === "renewed");
   }));
 
 test("a key of another kind than the certificate fails the check", () =>

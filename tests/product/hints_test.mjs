@@ -39,6 +39,7 @@ async function runDay(show, answer) {
   const server = createServer((request, response) => {
     const status = { event: { id: 1, state: "open" }, addresses: [{ label: "OBS server", text: show.folder }] };
     const [code, body] = request.url.endsWith("/end") ? answer(++ends) : [200, status];
+    if (!code) return request.socket.destroy();
     response.writeHead(code).end(`${JSON.stringify(body)}\n`);
   }).listen(0, "127.0.0.1").unref();
   await once(server, "listening");
@@ -52,6 +53,12 @@ test("matchday.sh repeats an End until it is answered with 200", () =>
   Show.of(async (show) => {
     const day = await runDay(show, (ends) => [ends % 3 ? 202 : 200, { state: "ended", recording: ends }]);
     assert.deepEqual([day.code, day.stdout], [undefined, "3 Semifinal\n6 Final\n"]);
+  }));
+
+test("matchday.sh repeats a request that got no answer", () =>
+  Show.of(async (show) => {
+    const day = await runDay(show, (ends) => (ends % 2 ? [] : [200, { state: "ended", recording: ends }]));
+    assert.deepEqual([day.code, day.stdout], [undefined, "2 Semifinal\n4 Final\n"]);
   }));
 
 test("matchday.sh goes on after a match with holes, and fails in the end", () =>

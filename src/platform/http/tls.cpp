@@ -7,6 +7,7 @@
 #include <condition_variable>
 #include <csignal>
 #include <filesystem>
+#include <map>
 #include <thread>
 
 namespace mixcast::http {
@@ -70,13 +71,28 @@ Result<std::shared_ptr<asio::ssl::context>> load(const Certificate& certificate)
   return context;
 }
 
+struct LastGood {
+  std::mutex mutex;
+  std::shared_ptr<asio::ssl::context> context;
+};
+
+// It lasts as long as the process, since each event has a new server, and may begin during a renewal.
+std::shared_ptr<LastGood> last_good_of(const Certificate& certificate) {
+  static std::mutex mutex;
+  static std::map<std::pair<std::string, std::string>, std::shared_ptr<LastGood>> by_files;
+  const std::scoped_lock lock{mutex};
+  return by_files.try_emplace({certificate.chain, certificate.key}, std::make_shared<LastGood>())
+      .first->second;
+}
+
 // Follows the files on a thread of its own, so that a slow disk holds up no viewer.
 class Renewing {
  public:
   explicit Renewing(Certificate certificate) : certificate_(std::move(certificate)) {}
 
   Result<> start() {
-    return reload().map([&] {
+    const Result<> loaded = reload();
+    return (context() ? Result<>{} : loaded).map([&] {
       // A pipe can be read only once.
       std::error_code ignored;
       if (!std::filesystem::is_regular_file(certificate_.chain, ignored) ||
@@ -87,12 +103,16 @@ class Renewing {
   }
 
   std::unique_ptr<Transport> transport(tcp::socket& socket) {
-    const std::scoped_lock lock{mutex_};
-    return std::make_unique<TlsTransport>(socket, *context_);
+    return std::make_unique<TlsTransport>(socket, *context());
   }
 
  private:
   using Stamps = std::array<std::tuple<ino_t, std::time_t, long>, 2>;
+
+  [[nodiscard]] std::shared_ptr<asio::ssl::context> context() const {
+    const std::scoped_lock lock{good_->mutex};
+    return good_->context;
+  }
 
   [[nodiscard]] Stamps stamps() const {
     const auto of = [](const std::string& path) {
@@ -106,8 +126,8 @@ class Renewing {
   Result<> reload() {
     const Stamps before = stamps();
     return load(certificate_).map([&](const std::shared_ptr<asio::ssl::context>& context) {
-      const std::scoped_lock lock{mutex_};
-      context_ = context;
+      const std::scoped_lock lock{good_->mutex};
+      good_->context = context;
       loaded_ = before;
     });
   }
@@ -130,8 +150,7 @@ class Renewing {
 
   Certificate certificate_;
   Stamps loaded_{};
-  std::mutex mutex_;
-  std::shared_ptr<asio::ssl::context> context_;
+  std::shared_ptr<LastGood> good_ = last_good_of(certificate_);
   std::jthread watcher_;
 };
 
