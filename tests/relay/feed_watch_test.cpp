@@ -37,6 +37,14 @@ TEST_F(ServerWithoutVideo, IsCutOffOnlyOnceTheEventGoesOnElsewhereAndUntilVideoC
   EXPECT_TRUE(watch.tick().empty());
 }
 
+TEST_F(ServerWithoutVideo, WaitsWhileOnlyTheTrackerGoesOnAndAnotherEdgeStandsStill) {
+  for (int tick = 0; tick < 40; ++tick) {
+    watch.hear(edge, {token, true, 100});
+    ASSERT_EQ(after(FeedWatch::kPeriod, {tracker}, 5), Outage::kNone);
+  }
+  EXPECT_EQ(after(4s, {tracker, edge}, 5), Outage::kCutOff);
+}
+
 TEST_F(ServerWithoutVideo, WaitsForADeadOriginWhileAnotherEdgeAnswers) {
   EXPECT_EQ(after(1h, {edge}), Outage::kNone);
   EXPECT_EQ(after(3s, {}), Outage::kCutOff);

@@ -37,12 +37,14 @@ class FeedWatch {
     Duration answered{};
     std::optional<Duration> first_news;
     Duration last_news{};
+    std::optional<Duration> edge_answered;
+    bool edge_goes_on = false;
     std::map<Address, SegmentId> newest;
   };
 
   std::uint32_t token_;
   std::vector<Address> witnesses_;
-  bool knows_edges_ = false;
+  std::vector<Address> edges_;
   Wait wait_;
 };
 
