@@ -99,11 +99,18 @@ describe("a pair", { concurrency: true }, () => {
     const reaches = (state, api, ...request) => until(`${request} gives ${state}`, async () => (await api.ok(...request)).state === state);
     await reaches("open", second, "GET", "events/1");
     pair.servers[1].child.kill("SIGSTOP");
-    await until("it has ended", async () => (await first.ask("POST", "events/1/end")).body.state === "ended");
+    const { status, body } = await until("End has a verdict", async () => {
+      const answer = await first.ask("POST", "events/1/end");
+      return (answer.status === 200 || answer.body.holes) && answer;
+    });
+    assert.deepEqual([status, body.state, body.holes?.length], [202, "ended", 1]);
+    assert.match(body.holes[0], /a partner may have input/);
     await reaches("open", first, "PUT", "events/2");
     await until("the first server has a term for it", async () => (await first.get("status")).standby.acting);
     pair.servers[1].child.kill("SIGCONT");
     await reaches("open", second, "GET", "events/2");
+    assert.deepEqual(await until("End is confirmed", () => first.ok("POST", "events/1/end")), { id: 1, state: "ended", recording: null });
+    for (const api of [first, second]) assert.equal((await api.get("events/2")).state, "open");
   });
 
   for (const cause of ["an order", "video"]) story(`an ended server stays ended when its partner restarts, until ${cause} begins the next event`, async (show, pair) => {
