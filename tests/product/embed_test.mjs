@@ -6,7 +6,7 @@ import { createServer } from "node:http";
 import { test } from "node:test";
 
 import { hasWasm, launchChromium, openPage, says } from "./browser.mjs";
-import { Show, until } from "./harness.mjs";
+import { Show, sleep, until } from "./harness.mjs";
 
 const PHONE = { viewport: { width: 390, height: 720 }, isMobile: true, hasTouch: true, userAgent: "Mozilla/5.0 (Linux; Android 14) Chrome/150.0.0.0 Mobile" };
 const story = (name, tell) => test(name, { skip: !hasWasm }, () => Show.of(tell));
@@ -82,6 +82,22 @@ story("a frame without storage keeps the fan's choices and seat, and a new ticke
   await player((element, ticket) => (element.ticket = ticket), await show.ticket());
   await becomes("paused");
   assert.deepEqual(await player(({ volume, muted }) => [volume, muted]), [0.2, true]);
+});
+
+story("the component reports only what the event has, and keeps a place that is set early or paused at", async (show) => {
+  await broadcast(show, "--tickets", "--rewind-s", 600);
+  const { player, becomes } = await visitSite(show, `src="${show.page}" quality="720p" captions="CC1" muted`);
+  await becomes("refused");
+  await sleep(8000); // A seek to the last seconds goes to live.
+  await player((element, ticket) => Object.assign(element, { currentTime: 0, ticket }), await show.ticket());
+  await becomes("rewound");
+  assert.deepEqual(await player(({ quality, captions }) => [quality, captions]), ["auto", "off"]);
+
+  await player((element) => element.pause());
+  await becomes("paused");
+  const place = await player((element) => element.currentTime);
+  await player((element, ticket) => (element.ticket = ticket), await show.ticket());
+  await until("it has its place again", () => player(({ currentTime, state }, before) => state === "paused" && currentTime !== null && Math.abs(currentTime - before) <= 2, place));
 });
 
 story("a link to an event that the server does not know says that it may be old", async (show) => {

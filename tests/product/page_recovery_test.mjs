@@ -143,3 +143,24 @@ story("a page without a ticket is refused once, and not again when a tracker is 
   world.supply.addEdges(["https://b"]);
   assert.deepEqual([{}, { connected: true }].map((mesh) => world.supply.steer({ state: "joining", ...mesh }).state), ["refused", "refused"]);
 });
+
+story("a page that waits for video tells the server once a tracker counts it", async (world) => {
+  world.edges.a.segment = () => Buffer.of();
+  world.open("a");
+  await world.run(2000);
+  world.viewer.step = () => (world.viewer.status = { state: "retrying", connected: true, neighbors: 0, unheardMs: 3000 });
+  await world.run(9500);
+  assert.deepEqual([world.edges.a.requests.map(({ tracked }) => tracked), world.edges.a.streams.size], [[undefined, "1"], 1]);
+  await world.run(20_000);
+  assert.equal(world.edges.a.requests.length, 2);
+});
+
+story("a page has a picture soon after a server has stopped waiting", async (world) => {
+  world.edges.a.state = [503, { reason: "waiting", retry_ms: 1000 }];
+  world.open("a");
+  await world.run(25_000);
+  assert.ok(world.edges.a.requests.every(({ atMs }, i, all) => !(all[i + 1]?.atMs - atMs > 3000)));
+  world.edges.a.state = "up";
+  await world.run(3000);
+  assertPlays(world);
+});

@@ -96,3 +96,13 @@ test("a slow slice steps down at once, and three fast ones step up", () => {
   const after = (share) => (gauge.note(RUNGS, gauge.choose(RUNGS, {}), share), gauge.choose(RUNGS, {}));
   assert.deepEqual([0.5, 3, 9, 0.1, 0.1, 0.1, 0.9].map(after), ["high", "low", "low", "low", "low", "mid", "low"]);
 });
+
+test("a replay outlasts the restart of one server, and ends once none has it", async () => {
+  const heads = [HEAD, HEAD];
+  const archive = await openArchive(heads.map((_, i) => (name) => fileAt(name, heads[i])));
+  heads[0] = { ...HEAD, event: "", ended: false, to_ms: 300_000 };
+  for (let i = 0; i < 6; ++i) await archive.refresh(0);
+  assert.ok(archive.isOpen);
+  heads[1] = heads[0];
+  await until("the replay has ended", async () => (await archive.refresh(0), !archive.isOpen));
+});

@@ -114,6 +114,8 @@ export class Archive {
     const live = this.#live();
     if (head.event && (isOfAnotherEvent(head, live) || live.id > head.last + MOST_SEGMENTS_BEHIND)) throw new Forgery("head");
     if (head.to_ms < this.head.to_ms) return;
+    // A server that has restarted knows of no event, while another may still have the replay.
+    if (!head.event && this.head.ended) throw new Refusal(404);
     this.#offsetMs = Math.max(head.event === this.head.event ? this.#offsetMs : -Infinity, head.to_ms - performance.now());
     this.head = head;
   }

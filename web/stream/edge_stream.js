@@ -26,6 +26,7 @@ const DRAINING_MS = 1500; // After the downlink was last seen full, silence is i
 const NO_VIDEO_MS = { least: 4000, most: 64_000 }; // An edge may be cut off. It doubles, since the event may only have paused.
 const RETRY_MS = { least: 250, most: 8000, useless: 60_000 };
 const MOST_SILENT_FAILURES = 2; // That count for the backoff. No answer may mean that the page's own line is down.
+const MOST_WAITING_FAILURES = 3; // A server that has no video may have it at any moment.
 const MOST_EDGES = 64;
 
 /** @type {(list: unknown, pattern: RegExp) => string[]} */
@@ -153,6 +154,7 @@ export class EdgeStream {
     if (edge.connection !== connection) return;
     if (reason === "rung") this.#owner.onLadder(ladderIn({}));
     if (this.#wasServed && reason === "lost" && connection.heardAt === -Infinity) edge.failures = Math.min(edge.failures, MOST_SILENT_FAILURES);
+    if (reason === "waiting") edge.failures = Math.min(edge.failures, MOST_WAITING_FAILURES);
     const backoffMs = Math.min(Math.max(RETRY_MS.least * 2 ** edge.failures++, Number(retry_ms) || 0), RETRY_MS.most);
     // Two pages with one ticket would take the stream from each other in turn.
     const waitMs = reason === "absent" || connection.leaving?.reason === "ticket" ? RETRY_MS.useless : reason === "forged" ? RETRY_MS.most : backoffMs;

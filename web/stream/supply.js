@@ -19,6 +19,7 @@ const CUT_OFF_MS = 500; // Neighbors speak several times a second, with or witho
 const PATIENCE_MS = { least: 1000, spread: 4000 };
 // A mesh that plays, but breaks off so often, gets the stream beside it for a while. That while doubles.
 const LOSS = { breaks: 3, withinMs: 20_000, streamMs: 30_000, mostStreamMs: 240_000 };
+const WAITING_MS = 10_000; // Without video. That is longer than a keyframe interval, and a server counts a stream from 12 s on.
 const NO_MESH_MS = 4000; // After which a mesh that has reached nobody is taken to be blocked.
 // The viewer's two files share the downlink with the stream, which spoils its measurement until a while after them.
 const LOADING = { afterMs: 500, mostMs: 8000 };
@@ -57,6 +58,7 @@ export class Supply {
   #meshConnectedAt = uptime();
   #patienceMs = PATIENCE_MS.least + Math.random() * PATIENCE_MS.spread;
   #meshCarries = false;
+  #saidTracked = false; // In the last request.
   #sharesLineUntil = -Infinity;
   #eventHasEdges;
   #hasHandedOver = false;
@@ -92,7 +94,7 @@ export class Supply {
         ...(this.#eventHasEdges && { age_ms: String(this.#firstPictureAt < Infinity ? KEYFRAME_AGE_MS.resume : KEYFRAME_AGE_MS.start) }),
         ...(this.#eventHasEdges && this.#firstPictureAt < Infinity && { resumes: "1" }),
         ...(uptime() - this.#meshConnectedAt > NO_MESH_MS && { confined: "1" }),
-        ...(this.#peer?.status.neighbors && !this.#isCutOff(this.#peer.status) && { tracked: "1" }),
+        ...((this.#saidTracked = this.#isTracked) && { tracked: "1" }),
       }),
       onSegment: (segment) => {
         this.#streamedAt = uptime();
@@ -222,6 +224,7 @@ export class Supply {
     else this.#stream.open(2); // The first edge's death may be what has cut the mesh off.
     this.#steerRung();
     this.#reviewClock(now);
+    if (this.#isWaiting && this.#isTracked !== this.#saidTracked) this.#stream.reconnect(); // Or the audience has this page twice, or not at all.
     return { ...this.#statusWith(mesh), ...(this.rungs.length > 0 && { rungs: this.rungs, rung: this.#nameOf(this.#splicer.rung) }) };
   }
 
@@ -229,6 +232,16 @@ export class Supply {
     ++this.#turn;
     this.#stream.close();
     this.#splicer.close();
+  }
+
+  get #isWaiting() {
+    return uptime() - Math.max(this.#streamedAt, this.#meshLiveAt, this.#beganAt) > WAITING_MS;
+  }
+
+  /** Whether a tracker counts the viewer. One that waits for video may have no neighbor, and hears its tracker seldom. */
+  get #isTracked() {
+    const status = this.#peer?.status;
+    return Boolean(this.#isWaiting ? status?.connected : status?.neighbors && !this.#isCutOff(status));
   }
 
   /** @type {(now: number, mesh: Status) => void} A downlink has one budget: two sources never climb, and one goes if they overfill it. */
