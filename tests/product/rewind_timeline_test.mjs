@@ -80,6 +80,14 @@ story("a clock that is set forward moves neither the timeline nor a pause", [[10
   assertNear(await past.firstAfter(() => (past.player.controls.paused = false)), pausedMs, 500);
 });
 
+test("a seek that comes right after the first head stays", async (context) => {
+  const world = new World(context);
+  const past = new Past(world, [[10_000, 200_000]]);
+  while (!past.rewind.isOffered && world.now < 110_000) await world.run(5);
+  await past.firstAfter(() => past.rewind.seekTo(20));
+  assert.equal(past.state, "rewound");
+});
+
 test("rewind's copy of the clock tells the page's time, though it is loaded after a sleep", async (context) => {
   new World(context);
   uptime();

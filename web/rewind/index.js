@@ -37,7 +37,9 @@ export class Rewind {
   #liveState = "joining";
   #liveStateAt = 0; // When that last changed.
   #hasEnded = false; // The event that the archive is of. The next has not played yet.
-  #quality = "auto"; // For which the playback was begun.
+  // For these two the playback was begun.
+  #event = "";
+  #quality = "auto";
   #leftLiveAt = 0;
   #unpausedAt = uptime();
   #hasPlayed = false;
@@ -58,11 +60,7 @@ export class Rewind {
     };
     this.#archive = new Archive(link, sites, () => ({ id: screen.player.liveId, isPlaying: !this.#playback && this.#liveState === "live" && screen.player.showing }));
     this.#timeline = new Timeline(element, (ms, stepsBack) => this.#seek(ms, stepsBack));
-    let { event } = this.#archive.head;
-    setInterval(() => {
-      if (event !== (event = this.#archive.head.event) && this.#playback) this.#seek(Infinity);
-      this.#steer();
-    }, TICK_MS);
+    setInterval(() => this.#steer(), TICK_MS);
   }
 
   /** For how long the player has shown the past. */
@@ -121,6 +119,7 @@ export class Rewind {
   }
 
   #steer() {
+    if (this.#playback && this.#archive.head.event !== this.#event) this.#seek(Infinity);
     const { player } = this.#screen;
     const { paused, quality } = player.controls;
     this.#refreshHead();
@@ -176,6 +175,6 @@ export class Rewind {
     this.#playback?.close();
     const playback = (this.#playback = start && new Playback(this.#archive, this.#gauge, start, () => player.wish));
     player.playPast(playback && (() => playback.open()));
-    [this.#quality, this.#hasPlayed] = [player.controls.quality, true];
+    [this.#event, this.#quality, this.#hasPlayed] = [this.#archive.head.event, player.controls.quality, true];
   }
 }
