@@ -3,6 +3,7 @@
 
 export const WORKER = new URL("worker.js", import.meta.url);
 // A download cannot be slowed, so each file also comes in parts of about 25 kB, as peer/CMakeLists.txt cuts them.
+// An organizer's own web host lacks those.
 const PARTS = { "worker.js": 8, "viewer.wasm": 16 };
 const PAUSE_MS = { afterPart: 300, afterFailure: 10_000 };
 
@@ -13,7 +14,7 @@ const ALL_PARTS = [...partsOf("worker.js"), ...partsOf("viewer.wasm")];
 /** @type {(name: string, signal?: AbortSignal) => Promise<ArrayBuffer>} */
 async function download(name, signal) {
   const response = await fetch(new URL(name, import.meta.url), { signal });
-  if (!response.ok) throw new Error(`no ${name}`);
+  if (!response.ok) throw new Error(`no ${name}`, { cause: response.status });
   return response.arrayBuffer();
 }
 
@@ -47,7 +48,7 @@ export class ViewerCode {
     this.#nextPartAt = Infinity;
     download(name).then(
       (bytes) => ([this.#parts[name], this.#nextPartAt] = [bytes, performance.now() + PAUSE_MS.afterPart]),
-      () => (this.#nextPartAt = performance.now() + PAUSE_MS.afterFailure),
+      ({ cause }) => (this.#nextPartAt = cause === 404 ? Infinity : performance.now() + PAUSE_MS.afterFailure),
     );
   }
 

@@ -16,6 +16,6 @@
 
 Ranges would have needed the file uncompressed, at three times its size.
 
-**Still open.** The site can die before the last part has come.
+**Still open.** The site can die before the last part has come. And an organizer's own web host has no parts, since they took its folder over its limit of 1 MB. A page from there still needs that host when the edges fail.
 
 **Test.** `product.page_buffer`.
