@@ -422,3 +422,76 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [After both lines of the encoder had failed in turn, an export had sound out of order](sound-from-behind-a-gap.md)
 - [An edge kept viewers that it could give no video](edges-kept-viewers-without-video.md)
 - [An edge glued the next event's video into the last one's chunk](next-event-was-glued-into-a-chunk.md)
+- [A transcoded rung lacks its last pictures (open)](a-rungs-last-pictures.md)
+- [Three alerts could not fire, and one fired in every break](alerts-fired-wrongly.md)
+- [An HLS player that alternated between edges was refused](alternating-hls-player-was-refused.md)
+- [Chunks differed between servers after one had added or dropped audio](audio-counters-differed-between-servers.md)
+- [An MKV whose B-frames began midway aired wrong timestamps](b-frames-began-midway-in-an-mkv.md)
+- [A Begin killed the server during the renewal of its certificate](begin-died-during-a-renewal.md)
+- [`check` passed settings with which the role could not start](check-passed-what-could-not-start.md)
+- [The component's values were not true, and choices were forgotten](component-false-values.md)
+- [The control room told several small untruths](control-room-told-small-untruths.md)
+- [A crash lost more than the promised 0.4 s of input](crash-lost-more-than-promised.md)
+- [An edge that had lost the origin answered with 200](cut-off-edge-answered-200.md)
+- [A match that a cut-off primary had stored got no `recording`](cut-off-primarys-match-had-no-recording.md)
+- [A run of 45bcb271 in between changed an ended event's recording](downgrade-changed-a-recording.md)
+- [An End in a server's first moments opened the next event](early-end-opened-the-next-event.md)
+- [An encoder's sound from before its first picture was not recorded](early-sound-was-not-recorded.md)
+- [An edge miscounted its bytes](edges-miscounted-their-bytes.md)
+- [Healthy edges sent their viewers away while the origin withheld video](edges-took-withheld-video-for-a-cut.md)
+- [A server with an empty folder stayed off the air after a fast clock was set right](empty-folder-waited-out-a-fast-clock.md)
+- [End said that a match had no video, while a silent partner had all of it](end-called-a-match-empty.md)
+- [End answered 200, and the export then failed](end-confirmed-a-failing-export.md)
+- [With `--exit-at-end` an End could miss its 200](exit-at-end-dropped-the-verdict.md)
+- [A folder that could not be listed passed for an empty one](failed-listing-passed-for-empty.md)
+- [A file left out up to 2 s before its highest rung began](file-omitted-its-opening.md)
+- [Files whose tracks pause, or change their codec](files-that-pause-or-change-their-codec.md)
+- [A standby that was forced on air used HLS numbers again](forced-standby-reused-chunk-numbers.md)
+- [Refused clients' TLS handshakes counted as the streams' cost](handshakes-counted-as-streams.md)
+- [HLS players froze when a rung or MP3 stopped, or a ladder began](hls-players-froze-at-changes.md)
+- [A ladder fell silent with its first program's audio](ladder-fell-silent-with-its-first-program.md)
+- [A restarted origin with a ladder dropped its viewers' links in silence](ladder-restart-dropped-links.md)
+- [HLS was mute while audio came over 1 s late](late-audio-was-silenced.md)
+- [A paused viewer sent its last batch to its old neighbors](late-batch-after-a-pause.md)
+- [A pair's own logins jammed a slow etcd](logins-jammed-a-slow-etcd.md)
+- [A server without its partner could use that partner's numbers](lone-server-entered-its-partners-range.md)
+- [The loss of etcd and the standby's disk failed a whole export for good](lost-etcd-and-standby-failed-a-whole-export.md)
+- [A match that was lost with its only disk failed the export of the next](lost-match-failed-the-next.md)
+- [matchday.sh gave up when a server restarted during a request](matchday-gave-up-at-a-restart.md)
+- [A switchover after a revocation gave away holders' seats](new-secrets-freed-all-seats.md)
+- [Faults of the audience's servers that stay open](open-faults-of-servers.md)
+- [An event that went on without tickets opened its paid part to rewind](open-run-opened-the-paid-past.md)
+- [An export lacked part of Opus that changed its channels](opus-changed-its-channels.md)
+- [A server's own line renewed a lifted revocation](own-line-renewed-a-revocation.md)
+- [The package lacked files that its manual links to](package-lacked-what-the-manual-links-to.md)
+- [Beside a gap in both inputs, an export lost or repeated audio, or had a torn picture](packed-audio-beside-a-gap.md)
+- [A clock that was set forward stopped the stream, and broke rewind](page-clock-set-forward.md)
+- [A page that had given up the mesh was slow to return, or could not](page-could-not-return-to-the-mesh.md)
+- [The page dropped the signed end](page-dropped-the-signed-end.md)
+- [*Back to live* forgot the edges](page-forgot-its-edges.md)
+- [One slow answer spoiled the HTTP stream](page-kept-a-late-answers-doubt.md)
+- [A page stayed in a mesh that kept losing pictures](page-stayed-in-a-lossy-mesh.md)
+- [The page's words and controls were wrong around a break](page-words-and-controls-in-a-break.md)
+- [A picked quality that stopped trapped the fan](picked-rung-trapped-the-fan.md)
+- [Two requests crashed a web server](playlist-as-a-folder-crashed.md)
+- [Edges on a private network made the origin "Cut off"](private-edges-read-as-cut-off.md)
+- [A repeated End of a pruned match stayed 202](pruned-match-held-its-end.md)
+- [A forced promotion could act although it was answered with 409](refused-force-could-act.md)
+- [A replaced stream key beat the new `--stream-key` of both servers](replaced-key-beat-a-new-flag.md)
+- [Video that came with a replaced stream key was exported without a word](replaced-key-was-exported.md)
+- [The replay from a pair skipped every 15 s](replay-from-a-pair-skipped.md)
+- [A restarted tracker let a second viewer in](restarted-tracker-granted-a-held-seat.md)
+- [Numbers can fall after a clock was resumed from the folder](resumed-clock-runs-ahead.md)
+- [A revocation by root could not be read by the service](revocation-was-unreadable.md)
+- [Video was served under an earlier run's names](rungs-kept-the-last-runs-names.md)
+- [Transcoders that resumed at different keyframes failed an export](rungs-that-resumed-apart-failed-the-export.md)
+- [Seeks landed far off, or could not cross a break](seeks-landed-far-off.md)
+- [Exports cut silence into sound whose timestamps jitter](silence-cut-into-unbroken-sound.md)
+- [A slow encoder lost the picture for good, and old video passed for live](slow-encoder-lost-the-picture.md)
+- [A standby that started after an End took the replay from edges](starting-standby-took-the-replay.md)
+- [The status of a server with an empty disk showed an ended match as open](status-guessed-its-event.md)
+- [A step down guessed rare keyframes wrongly](step-down-guessed-rare-keyframes.md)
+- [SIGTERM of the primary stopped the picture for longer than a crash](stopped-primary-was-slower-than-a-crash.md)
+- [A thumbnail's end passed for the poster's](thumbnail-passed-for-the-posters-end.md)
+- [A transcoder's death cost its rungs up to 3 s](transcoders-death-cost-its-rungs.md)
+- [The page of `mixcast watch` had no picture after a reload](watch-forgot-its-rung.md)
