@@ -495,3 +495,9 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [A thumbnail's end passed for the poster's](thumbnail-passed-for-the-posters-end.md)
 - [A transcoder's death cost its rungs up to 3 s](transcoders-death-cost-its-rungs.md)
 - [The page of `mixcast watch` had no picture after a reload](watch-forgot-its-rung.md)
+- [A copy of a running server's folder may read as damaged](hot-copy-reads-as-damaged.md)
+- [Faults of the mesh that stay open](open-faults-of-the-mesh.md)
+- [The page misjudged servers that had no video](page-gave-up-on-waiting-servers.md)
+- [A seek while paused starts playback](seek-ends-a-pause.md)
+- [Two matches became one recording across a cut](two-matches-merged-across-a-cut.md)
+- [A waiting page was counted twice](waiting-page-counted-twice.md)
