@@ -1,4 +1,4 @@
-#include "viewer/player/rung_pick.h"
+#include "protocol/mesh/ladder/rung_pick.h"
 
 #include <gtest/gtest.h>
 

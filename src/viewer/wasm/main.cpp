@@ -2,9 +2,9 @@
 
 #include "base/trace.h"
 #include "protocol/cdn/client.h"
+#include "protocol/mesh/ladder/rung_pick.h"
 #include "protocol/mesh/viewer.h"
 #include "protocol/webrtc/switchboard.h"
-#include "viewer/player/rung_pick.h"
 #include "viewer/player/showing.h"
 #include "viewer/wasm/edge_watch.h"
 #include "viewer/wasm/stream_backing.h"
