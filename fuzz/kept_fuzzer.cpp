@@ -48,7 +48,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   Disk disk;
   standby::SpareStore store{root, disk};
   standby::SpareCopier copier{std::vector<Address>(1)};
-  for (standby::Input& each : store.take_stock()) copier.handle({}, std::move(each));
+  auto news = store.take_stock().value();
+  for (standby::Input& each : news) copier.handle({}, std::move(each));
   const standby::LinkId dialed = std::get<standby::Dial>(*copier.poll({}, {})).link;
   while (input.remaining_bytes() > 0) {
     if (input.ConsumeBool()) write_file(input, kept_in(root));

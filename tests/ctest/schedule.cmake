@@ -32,7 +32,8 @@ endfunction()
 set(longest_stories
   Overload.IsShedAndAll Overload.JoinersGetTheirTurn Alarmists.DoNotTurnMixingOff/200 Strain.HostsThatAreShortOfCpu
   Stalls.TheTopOfEveryLane Stalls.AHiccupEverywhere Stalls.ViewersComeBackFromPauses Pests.FalseDeadlines Gang.ThatCameFirst
-  Succession.NoSegmentIsLostWhenEveryRootLeaves Succession.NoSegmentIsLostWhenEveryRootCrashes Small/Stuffing)
+  Succession.NoSegmentIsLostWhenEveryRootLeaves Succession.NoSegmentIsLostWhenEveryRootCrashes Small/Stuffing
+  KnownIssue.AFullEdge)
 list(JOIN longest_stories | longest_stories)
 
 # These scripts take real clients and bad input to the sanitized servers. `make sanitize` runs the others too.
