@@ -501,3 +501,4 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [A seek while paused starts playback](seek-ends-a-pause.md)
 - [Two matches became one recording across a cut](two-matches-merged-across-a-cut.md)
 - [A waiting page was counted twice](waiting-page-counted-twice.md)
+- [A test failed while it copied a running origin's folder](test-copied-a-vanishing-file.md)

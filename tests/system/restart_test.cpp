@@ -15,6 +15,16 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// A running origin may rename a draft between its listing and its copy. A backup tool skips such a file too.
+void back_up(const fs::path& folder, const fs::path& backup) {
+  fs::create_directory(backup);
+  for (const fs::directory_entry& entry : fs::directory_iterator{folder}) {
+    std::error_code error;
+    if (entry.is_regular_file(error)) fs::copy_file(entry.path(), backup / entry.path().filename(), error);
+    EXPECT_TRUE(!error || error == std::errc::no_such_file_or_directory) << error.message();
+  }
+}
+
 bool says(const Program& program, std::string_view words) {
   return program.errors().find(words) != std::string::npos;
 }
@@ -57,7 +67,7 @@ TEST_F(OriginRestart, WithItsDisk) {
 
 TEST_F(OriginRestart, WithAnOldDisk) {
   ASSERT_TRUE(run_until([&] { return !published().empty(); }));
-  fs::copy(data, scratch / "old");
+  back_up(data, scratch / "old");
   restart(
       [&] {
         fs::remove_all(data);
@@ -75,7 +85,7 @@ TEST_F(OriginRestart, WithAnOldDisk) {
 
 TEST_F(OriginRestart, WithAnOldDiskAndAnOldMarkATrackerKnowsWhatIsMissing) {
   ASSERT_TRUE(run_until([&] { return !published().empty(); }));
-  fs::copy(data, scratch / "old");
+  back_up(data, scratch / "old");
   fs::copy(scratch / "key.used", scratch / "old.used");
   run_for(2s);
   restart(
@@ -95,7 +105,7 @@ TEST_F(OriginRestart, WithAnOldDiskAndAnOldMarkAViewerKnowsWhatIsMissing) {
   first.signal(SIGTERM);
   ASSERT_TRUE(first.wait());
   fs::copy(scratch / "key.used", scratch / "old.used");
-  fs::copy(data, scratch / "old");
+  back_up(data, scratch / "old");
   Program& lost = start_origin();
   Program& viewer = start_viewer();
   ASSERT_TRUE(plays(viewer, 10));
@@ -132,7 +142,7 @@ TEST_F(OriginRestart, AViewerThatWasPausedMeanwhileStillSaysWhatIsMissing) {
 
 TEST_F(OriginRestart, AnOldDiskIsHeldToTheMarkThoughNothingNewIsPublished) {
   ASSERT_TRUE(run_until([&] { return !published().empty(); }));
-  fs::copy(data, scratch / "old");
+  back_up(data, scratch / "old");
   ASSERT_TRUE(run_until([&, before = published().size()] { return published().size() > before + 10; }));
   end_input();
   ASSERT_EQ(first.wait(), 0);
