@@ -139,6 +139,28 @@ TEST_F(Kept, APartnerDoesNotSendBackWhatWasPrunedButSendsTheRest) {
   EXPECT_THAT(holes({}), IsEmpty());
 }
 
+TEST_F(Kept, ABackupThatGotAFileBeforeItsMarkGetsTheRestFromThePartnerAtOnce) {
+  start(false);
+  store(0, 100);
+  read(show, 125, 150);
+  sweep();
+  const Path file = files().at(0);
+  const std::size_t copied = size_of(file);
+  read(show, 150, 175);
+  sweep();
+  const Bytes whole = contents(file);
+  ASSERT_GT(whole.size(), copied);
+  std::filesystem::copy(folder, scratch / "partner", std::filesystem::copy_options::recursive);
+  for (const std::size_t bytes : {copied, copied + 100, std::size_t{100}}) {
+    std::filesystem::resize_file(file, bytes);
+    start(false);
+    EXPECT_THAT(holes({}), ::testing::Contains(::testing::HasSubstr("is damaged"))) << bytes;
+    copy_kept(scratch / "partner", folder);
+    EXPECT_THAT(holes({}), IsEmpty()) << bytes;
+    EXPECT_EQ(size_of(file), whole.size());
+  }
+}
+
 // The backup got the twin, and came too late for the file.
 TEST_F(Kept, ABackupTakenWhileKeptInputIsPublishedIsWhole) {
   start(true);

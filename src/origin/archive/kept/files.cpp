@@ -177,6 +177,16 @@ std::optional<Held> cuts_in(const Path& file) {
   return held ? held : edges_of(file);
 }
 
+std::optional<SegmentId> last_cut_in(const Path& file) {
+  const auto synced = cuts_in(file);
+  if (!synced) return std::nullopt;
+  const std::size_t bytes = size_of(file);
+  if (bytes >= kChunkBytes) return synced->last.id;  // It had stopped growing.
+  const Chunk ends = read_chunk_edges({.path = file, .bytes = bytes}).value_or(Chunk{});
+  if (ends.segments.empty()) return std::nullopt;
+  return std::min(synced->last.id, ends.segments.back().id);
+}
+
 Result<std::set<EventTime>> births_of_kept(const Path& data) {
   const auto files = list_owed(data);
   if (!files) return fail("{}", files.error());

@@ -91,6 +91,9 @@ Path held_beside(Path file);
 [[nodiscard]] std::optional<Held> read_held(const Path& file);
 // What has been synced to it, by its mark or else its records.
 [[nodiscard]] std::optional<Held> cuts_in(const Path& file);
+// The number of the last of those that is there. A copy of a running server's folder may have got a file
+// before its mark.
+[[nodiscard]] std::optional<SegmentId> last_cut_in(const Path& file);
 // At a start, before anything reads or writes kept input: makes the marks say all that their files hold.
 void raise_marks(const Path& data, Disk& disk);
 // The files that are there, and those that should be.

@@ -47,7 +47,7 @@ WasRead floor_over(SegmentId first, SegmentId last) {
 
 }  // namespace
 
-// It reads only the marks. The scrubber finds what a file lacks all the same.
+// It reads only the marks and the ends of short files. The scrubber finds what else a file lacks.
 Result<std::vector<Input>> SpareStore::take_stock() {
   const auto files = list_owed(data_);
   if (!files) return fail("{}", files.error());
@@ -56,9 +56,9 @@ Result<std::vector<Input>> SpareStore::take_stock() {
   for (const Path& file : *files) {
     const std::optional<Held> stored = cuts_in(file);
     const std::optional<Held> held = read_held(file);
-    if (stored) {
-      stock.held.add(from_to(range_of(file) + first_in_chunk(file), range_of(file) + stored->last.id));
-      remember(file, stored->last.id);
+    if (const auto last = last_cut_in(file)) {
+      stock.held.add(from_to(range_of(file) + first_in_chunk(file), range_of(file) + *last));
+      remember(file, *last);
     }
     if (held || stored) news.emplace_back(WasNoted{mark_of(file, held ? *held : *stored)});
   }
