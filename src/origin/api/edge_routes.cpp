@@ -37,7 +37,9 @@ json describe_edges(const json& status, const Snapshot& now) {
 }
 
 Reply list_edges(const Call& call) {
-  return answer({{"edges", describe_edges(call.status, *call.controls.store->now())}});
+  return read_settings(call, [&status = call.status](const Snapshot& now) {
+    return answer({{"edges", describe_edges(status, now)}});
+  });
 }
 
 Reply change_edge(const Call& call) {

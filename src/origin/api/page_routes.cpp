@@ -25,7 +25,7 @@ json describe_page(const Snapshot& now) {
                   : json()}};
 }
 
-Reply get_page(const Call& call) { return answer_page(*call.controls.store->now()); }
+Reply get_page(const Call& call) { return read_settings(call, answer_page); }
 
 Reply change_page(const Call& call) {
   return parse_page(call.request.body).map([&](const Values& values) {
@@ -38,9 +38,11 @@ Reply change_page(const Call& call) {
 }
 
 Reply get_poster(const Call& call) {
-  const SharedPoster poster = call.controls.store->now()->page.poster;
-  if (!poster) return refuse(404, "no_poster", "the page has no poster");
-  return http::Response{.type = poster->type, .shared_body = http::SharedBody{poster->bytes, poster}};
+  return read_settings(call, [](const Snapshot& now) -> Reply {
+    const SharedPoster& poster = now.page.poster;
+    if (!poster) return refuse(404, "no_poster", "the page has no poster");
+    return http::Response{.type = poster->type, .shared_body = http::SharedBody{poster->bytes, poster}};
+  });
 }
 
 Reply set_poster(const Call& call) {

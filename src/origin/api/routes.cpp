@@ -56,4 +56,15 @@ http::Response change(const Call& call, SettingsStore::Edit edit,
   return response;
 }
 
+http::Response read_settings(const Call& call, std::function<Reply(const Snapshot&)> then) {
+  constexpr Duration kLongestLag = 1s;  // Behind a partner's change.
+  const auto poll = [&store = *call.controls.store, then = std::move(then), to = host_now() - kLongestLag] {
+    return store.has_caught_up(to) ? std::optional{to_response(then(*store.now()))} : std::nullopt;
+  };
+  if (auto at_once = poll()) return std::move(*at_once);
+  return await(
+      poll, to_response(refuse(503, "timeout",
+                               "the settings are not read yet, as when the disk hangs. Repeat the request")));
+}
+
 }  // namespace mixcast::api

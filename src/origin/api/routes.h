@@ -20,6 +20,8 @@ using Reply = Outcome<http::Response>;
 // has given up is not made, since the client may have had a later one confirmed by then.
 [[nodiscard]] http::Response change(const Call& call, SettingsStore::Edit edit,
                                     std::function<Reply(const Snapshot&)> then);
+// Answers with what `then` gives, on the server's thread. After a start or a pause that waits for the store.
+[[nodiscard]] http::Response read_settings(const Call& call, std::function<Reply(const Snapshot&)> then);
 
 // event_routes.cpp
 [[nodiscard]] json describe_event(const Controls& controls, EventNumber id);

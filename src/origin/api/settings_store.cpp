@@ -54,7 +54,7 @@ SettingsStore::SettingsStore(Config config, SettingsFile file, std::optional<Sha
 
 void SettingsStore::start(std::function<void(const Snapshot&)> on_change) {
   on_change_ = std::move(on_change);
-  current_at_ = shared_ ? kLongAgo : kNever;
+  current_at_ = caught_up_to_ = shared_ ? kLongAgo : kNever;
   post([this] { commit_facts(); });
   thread_ = std::jthread{std::bind_front(&SettingsStore::run, this)};
 }
@@ -143,8 +143,12 @@ bool SettingsStore::commit_facts() {
 Outcome<> SettingsStore::commit(const Edit& edit) {
   if (revocations_.read_into(settings_)) publish(with_own_changes(settings_));
   Outcome<> edited;
+  const Instant began = host_now();
   const Outcome<Settings> next = agree(edit, edited);
-  if (!next) return tl::unexpected{next.error()};
+  if (!next) {
+    caught_up_to_ = began;
+    return tl::unexpected{next.error()};
+  }
   const Result<> saved = file_.save(*next, revocations_.lines());
   if (const Settings unedited = with_own_changes(settings_);
       !saved && !shared_ && (!next->has_same_choices(unedited) || next->event != unedited.event))
@@ -153,6 +157,7 @@ Outcome<> SettingsStore::commit(const Edit& edit) {
   settings_ = *next;
   is_new_ = lacks_events_ = false;
   publish(settings_);
+  if (shared_) caught_up_to_ = began;
   is_joining_ = false;
   if (saved) revocations_.write(settings_.revoked_edges);
   return edited;

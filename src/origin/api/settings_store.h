@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <functional>
@@ -54,6 +55,8 @@ class SettingsStore {
   // on the store's thread whenever something may have changed, and before the `done` of that change.
   void start(std::function<void(const Snapshot&)> on_change);
   [[nodiscard]] std::shared_ptr<const Snapshot> now() const;
+  // Whether `on_change` has had all that was confirmed by then, unless etcd has since been asked in vain.
+  [[nodiscard]] bool has_caught_up(Instant to) const { return caught_up_to_.load() > to; }
   // `done` is called on the store's thread. An edit that refuses changes nothing.
   void change(Edit edit, Done done);
 
@@ -79,6 +82,7 @@ class SettingsStore {
 
   const Config config_;
   const EventTime started_ = wall_clock();
+  std::atomic<Instant> caught_up_to_ = kLongAgo;
   // Only for the store's thread.
   SettingsFile file_;
   RevocationFile revocations_{config_.folder, file_.revocation_lines()};

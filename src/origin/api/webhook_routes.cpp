@@ -23,7 +23,10 @@ http::Response answer_list(const Webhooks& webhooks) {
 
 }  // namespace
 
-Reply list_webhooks(const Call& call) { return answer_list(call.controls.webhooks); }
+Reply list_webhooks(const Call& call) {
+  return read_settings(
+      call, [&webhooks = call.controls.webhooks](const Snapshot&) { return answer_list(webhooks); });
+}
 
 Reply set_webhook(const Call& call) {
   const auto url =
