@@ -18,6 +18,21 @@ Lines lines_of(const std::vector<api::Notification>& news) {
   return lines;
 }
 
+TEST(Notifier, TheEncoderIsBlamedOnlyIfNoOtherCauseIsKnown) {
+  const auto message_with = [](const Advice& advice) {
+    Notifier notifier;
+    EXPECT_EQ(lines_of(notifier.weigh({.has_input = true})), Lines{"event.on_air"});
+    for (const api::Notification& each : notifier.weigh({.advice = {advice}})) {
+      if (each.data.value("kind", "") == "off_air") return each.data.value("message", "");
+    }
+    return std::string{};
+  };
+  EXPECT_EQ(message_with({Advice::Topic::kNoFitServer, kFault, "No second disk", "Bring it back."}),
+            "Bring it back.");
+  EXPECT_EQ(message_with({Advice::Topic::kDisk, kWarning, "Disk nearly full", "Free some room."}),
+            "Nothing is being published. Check the encoder.");
+}
+
 TEST(Notifier, WaitingForTheFirstVideoIsNoTroubleButLosingItIs) {
   Notifier notifier;
   EXPECT_EQ(lines_of(notifier.weigh({})), Lines{});

@@ -62,6 +62,27 @@ TEST_F(Judging, TheAdviceToPruneNamesTheArchive) {
   EXPECT_THAT(advise(now).at(0).text, HasSubstr("prune --data /srv/final "));
 }
 
+TEST_F(Judging, AnExpiredCertificateIsRedAtOnceAlsoAtAStandby) {
+  now.certificate_expired = true;
+  EXPECT_EQ(after(1).state, "failing");
+  EXPECT_THAT(after(1).ailment.value_or(""), HasSubstr("certificate has expired"));
+  now.standby = standby::Status{};
+  now.standby->partner_acts = true;
+  EXPECT_EQ(judge.weigh(advise(now), false, true).badge, "Certificate expired");
+  now.certificate_expired = false;
+  EXPECT_EQ(judge.weigh(advise(now), false, true).badge, "Standing by");
+}
+
+TEST_F(Judging, APrimaryThatWithholdsItsInputDoesNotSayThatItWaitsForVideo) {
+  now.standby = standby::Status{.acting = true};
+  EXPECT_EQ(judge.weigh(advise(now), false).badge, "Waiting for video");
+  now.standby->withheld = "Bring either back.";
+  const Verdict verdict = judge.weigh(advise(now), false);
+  EXPECT_EQ(verdict.badge, "No second disk");
+  EXPECT_EQ(verdict.state, "failing");
+  EXPECT_EQ(verdict.ailment, "Bring either back.");
+}
+
 TEST_F(Judging, ATipLeavesTheBadgeGreen) {
   now.burst = 600ms;
   const Verdict verdict = after(5);

@@ -265,7 +265,22 @@ Finding about_disk(const Conditions& now) {
                   *now.disk_lasts / 1min, now.data)};
 }
 
+Finding about_certificate(const Conditions& now) {
+  if (!now.certificate_expired) return std::nullopt;
+  return Advice{
+      kCertificate, kFault, "Certificate expired",
+      "The certificate has expired, so browsers refuse this server's watch page. Replace the files of "
+      "--web-cert and --web-key."};
+}
+
 }  // namespace
+
+const Advice* why_off_air(const std::vector<Advice>& advice) {
+  const auto cause = std::ranges::find_if(advice, [](const Advice& each) {
+    return each.topic == kHoldup || each.topic == kNoVideo || each.topic == kNoFitServer;
+  });
+  return cause == advice.end() ? nullptr : &*cause;
+}
 
 std::vector<Advice> advise(const Conditions& conditions) {
   // While the audience is split, its figures mean nothing.
@@ -277,11 +292,12 @@ std::vector<Advice> advise(const Conditions& conditions) {
                  conditions.rival->to_string())}};
   }
   std::vector<Advice> advice;
-  for (const auto about :
-       {about_holdup, about_door, about_codecs, about_audio, about_ladder, about_bitrate, about_keyframes,
-        about_buffer, about_relays, about_trackers, about_standby, about_disk, about_audience}) {
+  for (const auto about : {about_holdup, about_door, about_codecs, about_audio, about_ladder, about_bitrate,
+                           about_keyframes, about_buffer, about_relays, about_trackers, about_standby,
+                           about_disk, about_certificate, about_audience}) {
     // The show is the acting origin's to judge.
-    if (conditions.stands_by() && about != about_standby && about != about_disk) continue;
+    if (conditions.stands_by() && about != about_standby && about != about_disk && about != about_certificate)
+      continue;
     if (Finding finding = about(conditions)) advice.push_back(std::move(*finding));
   }
   return advice;

@@ -45,9 +45,10 @@ struct Conditions {
   bool origin_has_neighbors = true;
   Door door;
   std::vector<Address> silent_trackers;
-  std::vector<Address> missing_relays;     // Of those that the organizer has named.
-  std::string data;                        // The archive's folder.
-  std::optional<Duration> disk_lasts;      // Nothing if it will not fill.
+  std::vector<Address> missing_relays;  // Of those that the organizer has named.
+  std::string data;                     // The archive's folder.
+  std::optional<Duration> disk_lasts;   // Nothing if it will not fill.
+  bool certificate_expired = false;
   std::optional<standby::Status> standby;  // Nothing if this is the only origin.
   std::optional<Holdup> holdup;
   std::optional<std::string> ladder_refusal;
@@ -90,7 +91,8 @@ struct Advice {
     kRelays,
     kDisk,
     kStandby,
-    kNoFitServer
+    kNoFitServer,
+    kCertificate
   };
   enum class Severity {
     kTip,      // Nothing is wrong, but something could be better.
@@ -107,5 +109,8 @@ struct Advice {
 
 // Causes come before their effects.
 std::vector<Advice> advise(const Conditions& conditions);
+
+// The advice that says why nothing is published, or null if the encoder is all there is to suspect.
+const Advice* why_off_air(const std::vector<Advice>& advice);
 
 }  // namespace mixcast

@@ -41,6 +41,8 @@ const char* kind_of(Advice::Topic topic) {
       return "failover";
     case kNoFitServer:
       return "no_primary";
+    case kCertificate:
+      return "certificate";
   }
   return "";
 }
@@ -62,10 +64,12 @@ std::vector<api::Notification> Notifier::weigh(const Second& now) {
   const bool was_on_air = std::exchange(on_air_, now.has_input && !now.stands_by);
   owes_video_ = on_air_ || (owes_video_ && !now.stands_by);
   std::map<std::string, Advice> troubles;
+  const Advice* cause = why_off_air(now.advice);
   if (owes_video_ && !on_air_)
-    troubles["off_air"] = {.severity = kFault,
-                           .headline = "Off the air",
-                           .text = "Nothing is being published. Check the encoder."};
+    troubles["off_air"] = {
+        .severity = kFault,
+        .headline = "Off the air",
+        .text = cause != nullptr ? cause->text : "Nothing is being published. Check the encoder."};
   for (const Advice& each : now.advice) {
     const char* kind = kind_of(each.topic);
     if (each.severity > (troubles.contains(kind) ? troubles[kind].severity : kTip)) troubles[kind] = each;

@@ -66,28 +66,30 @@ Conditions Stocktaker::conditions(Instant now, const OriginStats& stats, const T
   std::erase_if(missing_relays, [&](const Address& relay) { return own.has_relay_at(relay); });
   std::vector<Address> silent_trackers = stats.silent_trackers;
   for (const Address& partner : options_.origin.standby.partners) std::erase(silent_trackers, partner);
-  return {.stream = gauge_.input().rate(now),
-          .keyframe_interval = gauge_.input().keyframe_interval(now),
-          .burst = gauge_.input().burst(now),
-          .uplink = options_.config.uplink,
-          .viewers = audience.viewers,
-          .counted = audience.receiving + audience.shed,
-          .shed = audience.shed,
-          .viewers_upload = audience.upload_capacity,
-          .rival = stats.rival,
-          .uplink_assumed = options_.uplink_assumed,
-          .format = gauge_.input().format(now),
-          .playing_share = audience.playing_share,
-          .on_time_share = audience.on_time_share,
-          .origin_has_neighbors = stats.neighbors > 0,
-          .door = door(now, own),
-          .silent_trackers = silent_trackers,
-          .missing_relays = missing_relays,
-          .data = options_.origin.data.string(),
-          .disk_lasts = gauge_.disk_lasts(now),
-          .standby = standby_,
-          .holdup = gauge_.holdup(now),
-          .ladder_refusal = gauge_.ladder_refusal()};
+  return {
+      .stream = gauge_.input().rate(now),
+      .keyframe_interval = gauge_.input().keyframe_interval(now),
+      .burst = gauge_.input().burst(now),
+      .uplink = options_.config.uplink,
+      .viewers = audience.viewers,
+      .counted = audience.receiving + audience.shed,
+      .shed = audience.shed,
+      .viewers_upload = audience.upload_capacity,
+      .rival = stats.rival,
+      .uplink_assumed = options_.uplink_assumed,
+      .format = gauge_.input().format(now),
+      .playing_share = audience.playing_share,
+      .on_time_share = audience.on_time_share,
+      .origin_has_neighbors = stats.neighbors > 0,
+      .door = door(now, own),
+      .silent_trackers = silent_trackers,
+      .missing_relays = missing_relays,
+      .data = options_.origin.data.string(),
+      .disk_lasts = gauge_.disk_lasts(now),
+      .certificate_expired = options_.page.web.certificate && options_.page.web.certificate->has_expired(),
+      .standby = standby_,
+      .holdup = gauge_.holdup(now),
+      .ladder_refusal = gauge_.ladder_refusal()};
 }
 
 Conditions::Door Stocktaker::door(Instant now, const Tracker& own) const {

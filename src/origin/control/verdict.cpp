@@ -14,7 +14,7 @@ using enum Advice::Severity;
 int seconds_to_confirm(Advice::Topic topic) {
   using enum Advice::Topic;
   return topic == kNoVideo || topic == kLadder || topic == kCodec || topic == kAudio || topic == kDoor ||
-                 topic == kNoFitServer
+                 topic == kNoFitServer || topic == kCertificate
              ? 1
              : 5;
 }
@@ -23,9 +23,8 @@ int seconds_to_confirm(Advice::Topic topic) {
 
 Verdict Judge::weigh(const std::vector<Advice>& advice, bool has_input, bool stands_by) {
   using enum Advice::Topic;
-  const auto holdup = std::ranges::find_if(
-      advice, [](const Advice& each) { return each.topic == kHoldup || each.topic == kNoVideo; });
-  const bool held_up = holdup != advice.end();
+  const Advice* holdup = why_off_air(advice);
+  const bool held_up = holdup != nullptr;
   if (!stands_by && !held_up && std::exchange(had_input_, has_input) != has_input)
     news_.push_back({.text = has_input ? "video is coming in" : "waiting for video from the encoder"});
   Verdict verdict{.advice = confirm(advice)};
@@ -33,7 +32,7 @@ Verdict Judge::weigh(const std::vector<Advice>& advice, bool has_input, bool sta
   if (!has_input && !stands_by) {
     verdict.ailment = held_up ? holdup->text : "nothing is being published";
     if (held_up) verdict.badge = holdup->headline;
-    if (held_up && holdup->topic == kNoVideo) verdict.state = "failing";
+    if (held_up && holdup->topic != kHoldup) verdict.state = "failing";
   } else if (worst == verdict.advice.end() || worst->severity == kTip) {
     verdict.state = stands_by ? "standby" : "live";
     verdict.badge = stands_by ? "Standing by" : "On air";
