@@ -15,6 +15,17 @@
 **Test.** `recording.OddEncoders.AFileHasEveryPictureAtFullSize…`, for H.264 and HEVC in three containers. Only FFmpeg has decoded the result.
 
 **What a review found.** Behind the opening, the first open GOP did not decode, MPEG-2 failed, and the file took the lower rung's rounded pixel shape.
-Nearly square pixels are now square. H.264 with open GOPs and other codecs get no opening, and only the warning (`AnEnlargedOpeningSpoilsNothing…`).
+Nearly square pixels are now square.
+
+**Open GOPs and MPEG-2** first got no opening, and only the warning. Now MPEG-2 has an encoder of its own, and the opening also replaces the pictures that are shown before an open keyframe.
+Such a keyframe resets no decoder, so one drops what has a lower picture order count than the opening's last picture.
+
+| Option for that | Outcome |
+| --- | --- |
+| Make the keyframe an IDR picture | Every slice header of the match would have to change. |
+| **End the sequence** | Chosen for HEVC. FFmpeg's H.264 decoder was not expected to heed it. |
+| **Give the opening counts far below zero** | Chosen for H.264. Only its SPS changes. The standard allows no such splice, and FFmpeg logs one complaint in 2 of 6 settings, but every picture of the highest rung is exact. |
+
+`recording.OddEncoders.AFileHasEveryPictureThough…` shows both. MPEG-4 part 2, VVC and the like still get only the warning.
 
 **Cost.** Such an export needs FFmpeg with x264 or x265, also for a `.ts`. Without it, it writes the rest and fails.

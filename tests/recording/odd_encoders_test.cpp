@@ -2,7 +2,6 @@
 
 #include "origin/past/site_export.h"
 #include "tests/recording/encoders.h"
-#include "tests/support/known_issue.h"
 
 namespace mixcast::testing::encoders {
 namespace {
@@ -46,31 +45,53 @@ TEST(OddEncoders, TheLastPictureLastsAsLongAsTheOthers) {
   EXPECT_EQ(probe_mp4(encoder({48}, {}, "-vf fps=60 -bf 0"), "avg_frame_rate"), "60/1\n");
 }
 
-TEST(OddEncoders, AFileHasEveryPictureAtFullSizeThoughTheHighestRungBeginsASecondLate) {
-  const auto decoded = [](const Bytes& file, const std::string& flags = "") {
-    return filter("ffmpeg -v error -xerror -i /dev/stdin -map 0:v:0 -autoscale 0 -fps_mode passthrough " +
-                      flags + " -pix_fmt gray -f rawvideo -",
-                  file);
+// The highest rung lacks all before its second keyframe.
+void expect_every_picture(const std::string& flags) {
+  const auto decoded = [](const Bytes& file) {
+    return filter(
+        "ffmpeg -v error -xerror -i /dev/stdin -map 0:v:0 -noautoscale -fps_mode passthrough "
+        "-pix_fmt gray -f rawvideo -",
+        file);
   };
   constexpr std::size_t kPicture = std::size_t{64} * 96;
-  for (const std::string flags :
-       {"", "-bf 0 -profile:v baseline", "-g:v:1 50",
-        "-c:v libx265 -x265-params log-level=none:pools=none:open-gop=0:scenecut=0"}) {
-    const Bytes whole = encoder({96, 48}, {"eng"}, flags);
-    const Bytes sent = decoded(whole);
-    for (const char* name : {"all.mp4", "all.mkv", "all.ts"}) {
-      SCOPED_TRACE(flags + name);
-      const Scratch scratch;
-      ASSERT_EQ(export_recording(event_of({without(whole, kVideoPid, 0, 25)}), scratch / name).value(),
-                Omissions{});
-      const Bytes got = decoded(contents(scratch / name));
-      ASSERT_EQ(got.size(), 75 * kPicture);
-      EXPECT_TRUE(std::ranges::equal(ByteView{got}.last(50 * kPicture), ByteView{sent}.last(50 * kPicture)));
-      std::size_t error = 0;
-      for (std::size_t i = 0; i < 25 * kPicture; ++i) error += std::abs(got[i] - sent[i]);
-      EXPECT_LT(error / (25 * kPicture), 10);
-    }
+  const Bytes whole = encoder({96, 48}, {"eng"}, flags);
+  std::vector<AccessUnit> top = read_units(whole);
+  std::erase_if(top, [](const AccessUnit& each) { return each.pid != kVideoPid; });
+  const auto keyframe = std::ranges::find(top.begin() + 1, top.end(), true, &AccessUnit::keyframe);
+  const Bytes late = without(whole, kVideoPid, 0, static_cast<int>(keyframe - top.begin()));
+  const std::size_t enlarged = (keyframe->pts - top[0].pts) * 25 / kTsTicksPerSecond;
+  const Bytes sent = decoded(whole);
+  for (const char* name : {"all.mp4", "all.mkv", "all.ts"}) {
+    SCOPED_TRACE(flags + name);
+    const Scratch scratch;
+    ASSERT_EQ(export_recording(event_of({late}), scratch / name).value(), Omissions{});
+    const Bytes got = decoded(contents(scratch / name));
+    ASSERT_EQ(got.size(), 75 * kPicture);
+    EXPECT_TRUE(std::ranges::equal(ByteView{got}.subspan(enlarged * kPicture),
+                                   ByteView{sent}.subspan(enlarged * kPicture)));
+    std::size_t error = 0;
+    for (std::size_t i = 0; i < enlarged * kPicture; ++i) error += std::abs(got[i] - sent[i]);
+    EXPECT_LT(error, 10 * enlarged * kPicture);
   }
+}
+
+TEST(OddEncoders, AFileHasEveryPictureAtFullSizeThoughTheHighestRungBeginsASecondLate) {
+  for (const char* flags : {"", "-bf 0 -profile:v baseline", "-g:v:1 50",
+                            "-c:v libx265 -x265-params log-level=none:pools=none:open-gop=0:scenecut=0"})
+    expect_every_picture(flags);
+}
+
+TEST(OddEncoders, AFileHasEveryPictureThoughTheHighestRungBeginsLateAtAnOpenGop) {
+  for (const char* more : {"-g 12", "-g 24", "-g 32", "-g 24 -b-pyramid 0", "-g 24 -flags:v:0 +ildct",
+                           "-g 24 -pix_fmt yuv444p10"})
+    expect_every_picture(fmt::format("-x264opts open-gop=1:b-adapt=0:bframes=3 {}", more));
+  expect_every_picture(
+      "-g 24 -c:v libx265 -x265-params log-level=none:pools=none:scenecut=0:b-adapt=0:bframes=3");
+}
+
+TEST(OddEncoders, AFileHasEveryPictureThoughTheHighestRungOfMpeg2BeginsLate) {
+  for (const char* more : {"", "-g 24 -bf 2", "-g 24 -bf 2 -flags +cgop"})
+    expect_every_picture(fmt::format("-c:v mpeg2video -sc_threshold 1000000000 {}", more));
 }
 
 TEST(OddEncoders, AnEnlargedOpeningSpoilsNothingOfTheHighestRung) {
@@ -80,11 +101,10 @@ TEST(OddEncoders, AnEnlargedOpeningSpoilsNothingOfTheHighestRung) {
   EXPECT_EQ(probe_mp4(late("-s:v:0 170x96 -s:v:1 86x48 -aspect:v:0 170:96 -aspect:v:1 86:48"),
                       "sample_aspect_ratio"),
             "1:1\n");
-  for (const char* flags : {"-x264opts open-gop=1:b-adapt=0:bframes=3:keyint=24", "-c:v mpeg2video"}) {
-    const int pictures = std::stoi(probe_mp4(late(flags), "nb_read_frames -count_frames"));
-    EXPECT_GE(pictures, 50) << flags;
-    known_issue([&] { EXPECT_EQ(pictures, 75) << flags; });
-  }
+  for (const char* flags : {"-x264opts open-gop=1:b-adapt=0:bframes=3:keyint=24", "-c:v mpeg2video"})
+    EXPECT_THAT(probe_mp4(late(flags), "r_frame_rate,nb_read_frames -count_frames"),
+                ::testing::StartsWith("25/1,75"))
+        << flags;
 }
 
 TEST(OddEncoders, ASiteFollowsAChangeOfCodec) {

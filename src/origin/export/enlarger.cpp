@@ -4,6 +4,7 @@
 
 #include "media/pes_writer.h"
 #include "media/table_writer.h"
+#include "origin/export/open_gop.h"
 #include "platform/os/child.h"
 #include "platform/os/pipe.h"
 
@@ -11,22 +12,33 @@ namespace mixcast {
 namespace {
 
 using Unit = Splitter::Unit;
-
-std::int64_t shown_at(const Unit& unit) { return unit.dts + unit.shift + ticks_between(unit.dts, unit.pts); }
-
-bool is_hevc(const Unit& picture) { return picture.stream().syntax() == ElementaryStream::Syntax::kHevc; }
+using Syntax = ElementaryStream::Syntax;
 
 ParameterSets parameter_sets_in(const Unit& picture) {
   ParameterSets sets;
-  const ByteView bytes = picture.bytes;
-  for (auto code = find_start_code(bytes); code;) {
-    const std::size_t begin = *code + kStartCodeBytes;
-    code = find_start_code(bytes, begin);
-    ByteView nal = bytes.first(code.value_or(bytes.size())).subspan(begin);
-    while (!nal.empty() && nal.back() == 0) nal = nal.first(nal.size() - 1);
-    sets.add({is_hevc(picture), nal});
-  }
+  for (const ByteView nal : parts_of(picture.bytes))
+    sets.add({picture.stream().syntax() == Syntax::kHevc, nal});
   return sets;
+}
+
+std::optional<VideoFormat> format_of(const Unit& picture) {
+  constexpr int kSequenceHeader = 0xb3;  // Of MPEG-2.
+  if (picture.has_slice) return parameter_sets_in(picture).format();
+  for (const ByteView part : parts_of(picture.bytes)) {
+    if (part[0] == kSequenceHeader && part.size() > 3)
+      return VideoFormat{part[1] << 4 | part[2] >> 4, (part[2] & 15) << 8 | part[3]};
+  }
+  return std::nullopt;
+}
+
+const char* encoder_for(Syntax syntax) {
+  // With an id of their own, the new parameter sets stand beside the file's others.
+  if (syntax == Syntax::kH264)
+    return "libx264 -crf 16 -enc_time_base 1/90000 "
+           "-x264-params sps-id=31:bframes=0:fps=30:keyint=infinite:scenecut=0";
+  if (syntax == Syntax::kHevc)
+    return "libx265 -crf 16 -enc_time_base 1/90000 -x265-params log-level=none:bframes=0";
+  return "mpeg2video -q:v 2 -strict experimental";
 }
 
 // Its timestamps count from `origin`.
@@ -38,13 +50,13 @@ Bytes stream_of(std::span<const Unit> pictures, std::int64_t origin) {
   std::ranges::copy(section_packets(program.pmt_pid, pmt_section(program, 0), counter),
                     std::back_inserter(stream));
   for (const Unit& each : pictures) {
-    const PesBuffer::Stamps stamps{shown_at(each) - origin, each.dts + each.shift - origin};
+    const PesBuffer::Stamps stamps{each.shown_at() - origin, each.dts + each.shift - origin};
     append_pes(stream, kPid, counter, {PesPacket::kVideoStream, {stamps, each.keyframe}, each.bytes});
   }
   return stream;
 }
 
-Result<Bytes> scaled(ByteView stream, const VideoFormat& format, bool hevc) {
+Result<Bytes> scaled(ByteView stream, const VideoFormat& format, Syntax syntax) {
   const Fd input{memfd_create("opening", MFD_CLOEXEC)};
   const Fd output{memfd_create("enlarged", MFD_CLOEXEC)};
   if (!write_all(input.get(), stream) || lseek(input.get(), 0, SEEK_SET) != 0)
@@ -53,11 +65,9 @@ Result<Bytes> scaled(ByteView stream, const VideoFormat& format, bool hevc) {
   // With an id of their own, the new parameter sets stand beside the file's others.
   const std::string words = fmt::format(
       "ffmpeg -nostdin -loglevel fatal -copyts -f mpegts -i pipe:0 -vf scale={}:{},"
-      "setsar='if(between(sar,0.97,1.03),1,sar)' -c:v {} -crf 16 "
-      "-fps_mode passthrough -enc_time_base 1/90000 -mpegts_copyts 1 -f mpegts pipe:1",
-      format.width, format.height,
-      hevc ? "libx265 -x265-params log-level=none:bframes=0"
-           : "libx264 -x264-params sps-id=31:bframes=0:fps=30");
+      "setsar='if(between(sar,0.97,1.03),1,sar)' -c:v {} "
+      "-fps_mode passthrough -mpegts_copyts 1 -f mpegts pipe:1",
+      format.width, format.height, encoder_for(syntax));
   for (const auto word : std::views::split(words, ' ')) command.words.emplace_back(word.begin(), word.end());
   return Child::start(command).and_then([&](Child ffmpeg) -> Result<Bytes> {
     if (!ffmpeg.wait().ok()) return fail("FFmpeg has failed");
@@ -67,26 +77,33 @@ Result<Bytes> scaled(ByteView stream, const VideoFormat& format, bool hevc) {
 
 }  // namespace
 
-Result<std::vector<Unit>> enlarge(std::span<const Unit> pictures, const Unit& first) {
-  const ParameterSets sets = parameter_sets_in(first);
-  const std::optional<VideoFormat>& format = sets.format();
+bool can_be_opened(const Unit& first) {
+  return first.keyframe && (first.has_slice || first.stream().codec() == "MPEG-2");
+}
+
+Result<std::vector<Unit>> enlarge(std::span<const Unit> pictures, const Unit& first, std::int64_t until) {
+  const Syntax syntax = first.stream().syntax();
+  const std::optional<VideoFormat> format = format_of(first);
   if (!format) return fail("the size is not known");
-  const std::int64_t origin = pictures.front().dts + pictures.front().shift;
-  const auto stream = scaled(stream_of(pictures, origin), *format, is_hevc(first));
+  // The encoder of MPEG-2 counts in frames, of which each usual rate has a whole number in 1001 s.
+  const std::int64_t origin = pictures.front().shown_at() - 1001 * kTsTicksPerSecond;
+  const auto stream = scaled(stream_of(pictures, origin), *format, syntax);
   if (!stream) return fail("{}", stream.error());
 
   std::vector<Unit> opening;
   for (AccessUnit& picture : read_units(*stream)) {
-    if (!picture.has_slice || picture.pts + origin >= shown_at(first)) continue;
+    if (picture.has_slice != first.has_slice || picture.pts + origin >= until) continue;
     Unit& unit = opening.emplace_back(first);
-    unit.shift += picture.pts + origin - shown_at(first);
+    unit.shift += picture.pts + origin - first.shown_at();
     unit.keyframe = picture.keyframe;
     unit.bytes = std::move(picture.bytes);
   }
   if (opening.empty()) return fail("FFmpeg has decoded none of it");
+  if (begins_open_gop(first)) lead_into_open_gop(opening);
+  if (syntax != Syntax::kH264) return opening;
   // Behind the delimiter.
   Bytes& bytes = opening.front().bytes;
-  const Bytes declared = is_hevc(first) ? Bytes{} : sets.annex_b();
+  const Bytes declared = parameter_sets_in(first).annex_b();
   const auto at = static_cast<std::ptrdiff_t>(find_start_code(bytes, kStartCodeBytes).value_or(1)) - 1;
   bytes.insert(bytes.begin() + at, declared.begin(), declared.end());
   return opening;

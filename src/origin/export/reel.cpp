@@ -127,11 +127,11 @@ std::set<std::size_t> Reel::earlier_opening() const {
   std::set<std::size_t> opening;
   if (chosen_.empty()) return opening;
   const auto start_of = [&](std::size_t group) {
-    return std::pair{groups_[group].times.front(), lineups_.roles[group].place};
+    return std::pair{groups_[group].times[groups_[group].leading], lineups_.roles[group].place};
   };
   for (std::size_t group = 0; group < groups_.size(); ++group) {
     if (!lineups_.roles[group].place || chosen_.contains(group) ||
-        start_of(group).first >= start_of(*chosen_.begin()).first)
+        groups_[group].times.front() >= start_of(*chosen_.begin()).first)
       continue;
     if (opening.contains(groups_[group].previous.value_or(SIZE_MAX))) {
       opening.insert(group);

@@ -2,6 +2,7 @@
 
 #include "origin/export/enlarger.h"
 #include "origin/export/excerpt.h"
+#include "origin/export/open_gop.h"
 
 namespace mixcast {
 namespace {
@@ -57,6 +58,7 @@ Result<> Remux::play(const Visitor& visit) const {
       ++written[0];
       if (auto visited = visit(opening[0]); !visited) return visited;
     }
+    if (unit.group && replaced_.contains({*unit.group, unit.shown_at()})) return {};
     const auto [first, end] =
         unit.group ? tracks_of_group_.equal_range(*unit.group) : tracks_of_surveyed_.equal_range(unit.track);
     for (const auto& [from, track] : std::ranges::subrange(first, end)) {
@@ -133,15 +135,21 @@ void Remux::add_opening(const Reel& reel) {
     if (!first && unit.group == *reel.chosen().begin()) first = unit;
     return first && pictures.size() == owed ? fail("the rest need not be read") : Result<>{};
   });
-  // In H.264, only an IDR picture makes a decoder forget another encoder's.
-  if (first && !first->idr) return;
-  auto opening = first && pictures.size() == owed ? enlarge(pictures, *first) : fail("it cannot be read");
+  if (first && !can_be_opened(*first)) return;
+  const std::size_t index = *reel.chosen().begin();
+  const PictureGroup& own = survey_.groups()[index];
+  const auto undecodable = std::span{own.times}.first(first && begins_open_gop(*first) ? own.leading : 0);
+  const std::int64_t until = own.times[undecodable.size()] - kShortestPicture;
+  if (!pictures.empty() && pictures.front().shown_at() >= until) return;
+  auto opening =
+      first && pictures.size() == owed ? enlarge(pictures, *first, until) : fail("it cannot be read");
   if (!opening)
     return holes_.push_back("the video from before the highest rung begins could not be enlarged: " +
                             opening.error());
   opening_ = std::move(*opening);
-  tracks_[0].units += std::ssize(opening_);
-  tracks_[0].stamped += std::ssize(opening_);
+  for (const std::int64_t time : undecodable) replaced_.emplace(index, time);
+  tracks_[0].units += std::ssize(opening_) - std::ssize(undecodable);
+  tracks_[0].stamped += std::ssize(opening_) - std::ssize(undecodable);
   warnings_.push_back(fmt::format("the first {} pictures are a lower rung's, enlarged", opening_.size()));
 }
 

@@ -64,6 +64,8 @@ class Remux {
   std::multimap<std::size_t, std::size_t> tracks_of_group_;
   std::multimap<std::size_t, std::size_t> tracks_of_surveyed_;
   std::vector<Unit> opening_;  // What the first track gets before its own pictures.
+  // It also stands for these, which nothing can decode. Each is a group and a time.
+  std::set<std::pair<std::size_t, std::int64_t>> replaced_;
   std::vector<std::string> holes_;
   std::vector<std::string> warnings_;
   std::set<std::string> passed_over_;

@@ -220,6 +220,7 @@ void Splitter::add_picture(Unit unit, std::size_t video) {
   group.last_unit = count_;
   group.stamped += unit.stamped ? 1 : 0;
   group.times.push_back(time + ticks_between(unit.dts, unit.pts));
+  group.leading += group.times.back() < group.times.front() ? 1 : 0;
   unit.group = index;
   if (!unit.is_foreign) {
     picture_shift_ = unit.shift;

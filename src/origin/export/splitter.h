@@ -19,6 +19,7 @@ struct PictureGroup {
   std::int64_t stamped = 0;             // So many of its pictures have timestamps of their own.
   std::vector<std::int64_t> times;      // When each is shown, on the timeline.
   std::vector<std::size_t> own_sound;   // The tracks that its program has in place of the first program's.
+  std::size_t leading = 0;              // So many of its pictures are shown before the one that comes first.
 };
 
 // Splits archived MPEG-TS into the access units of all its tracks, on one unbroken timeline, and keeps the
@@ -52,6 +53,7 @@ class Splitter {
     std::int64_t shift = 0;                      // From its timestamps to the timeline.
     std::optional<ElementaryStream> silence_of;  // A frame that fills a gap has no tables.
 
+    [[nodiscard]] std::int64_t shown_at() const { return dts + shift + ticks_between(dts, pts); }
     [[nodiscard]] const ElementaryStream& stream() const {
       return silence_of ? *silence_of : Entry::stream();
     }
