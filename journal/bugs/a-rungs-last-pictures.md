@@ -1,4 +1,4 @@
-# A transcoded rung lacks its last pictures (open)
+# A transcoded rung lacked its last pictures
 
 **Found by.** `product.last_pictures`, which failed now and then on a busy machine.
 
@@ -12,6 +12,10 @@
    Nothing closes FFmpeg's input within that second, unless an End or a stop comes. The rung is then off the air, and its last seven pictures are dropped when they arrive.
    An End by hand usually comes later. The rung's export warns of 0.23 s.
 
-**A fix that was not tried.** Close FFmpeg's input shortly before a keyframe's wait runs out, and resume with another if the source returns. Without the resuming, a stall of 0.8 s would cost a keyframe interval.
+**Fix.** The merger remembers a keyframe that left without its rungs. If the source had stalled, the rungs stay on air, and their keyframe follows when the source goes on.
+That also mends [the longer stalls](stall-cost-a-transcoded-rung.md). At the input's end it follows in any case, so a transcoder that is late only for the last keyframe loses nothing.
+The cost: that keyframe is no switch point, as before.
 
-**Test.** The third story of `product.last_pictures` is expected to fail. A bound of seven pictures failed 1 of 18 runs beside load, by the first cause, so it demands only an exact source and that the loss is named.
+**Not chosen.** Closing FFmpeg's input shortly before the wait runs out would start a process at each stall, and race with the deadline.
+
+**Test.** `Merging.TheRungGetsItsLastPictures…`, `…ALongStall…` and `…AStallExcusesNo…`, and the third story of `product.last_pictures`, which was expected to fail.

@@ -10,4 +10,4 @@
 
 **Found by** the check of inputs and ladders.
 
-**What is left.** A longer stall at that moment still costs the interval. To hold the source longer would break the promise that it passes within 1 s.
+**Longer stalls.** To hold the source longer would break the promise that it passes within 1 s. So the rungs' keyframe [follows late](a-rungs-last-pictures.md).

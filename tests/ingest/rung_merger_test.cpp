@@ -145,6 +145,34 @@ TEST_F(Merging, AStallJustAfterAKeyframeCostsTheRungNothing) {
   EXPECT_EQ(numbers(kRungPid), ranges({{0, 99}}));
 }
 
+TEST_F(Merging, ALongStallCostsTheRungNothingWhereverItComes) {
+  for (int stall = 0; stall < 25; ++stall) {
+    run(51, 5);
+    std::ranges::copy(merger.poll(now += 3s), std::back_inserter(out));
+    EXPECT_TRUE(merger.is_on_air());
+  }
+  run(60, 5);
+  EXPECT_EQ(numbers(kRungPid), numbers(kVideoPid));
+}
+
+TEST_F(Merging, AStallExcusesNoTranscoderThatStaysBehind) {
+  run(52, 5);
+  std::ranges::copy(merger.poll(now += 3s), std::back_inserter(out));
+  run(16, 1000);
+  EXPECT_FALSE(merger.is_on_air());
+  run(45, 5);
+  EXPECT_EQ(numbers(kRungPid), ranges({{0, 46}, {75, 100}}));
+}
+
+TEST_F(Merging, TheRungGetsItsLastPicturesThoughTheLastKeyframeHasLeftWithoutThem) {
+  run(53, 5);
+  std::ranges::copy(merger.poll(now += 3s), std::back_inserter(out));
+  for (; transcoded < 53; ++transcoded) merger.add_transcoded(picture(transcoded, 0, rung_counter));
+  merger.end_transcoded(true);
+  out = testing::join({out, merger.finish()});
+  EXPECT_EQ(numbers(kRungPid), ranges({{0, 53}}));
+}
+
 TEST_F(Merging, NoStallHoldsTheSourceForOverASecond) {
   run(52, 5);
   std::ranges::copy(merger.poll(now += 920ms), std::back_inserter(out));

@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { knownIssue, MIXCAST, Show, sleep } from "./harness.mjs";
+import { MIXCAST, Show, sleep } from "./harness.mjs";
 import { succeeds } from "./pair.mjs";
 import { hashes } from "./rung_viewers.mjs";
 
@@ -22,16 +22,11 @@ async function picturesOfTheRung(show, finish) {
 }
 
 // A transcoder that is slow to start joins at a later keyframe, of which there is one in 30 pictures.
-for (const [name, finish] of [["a stop", (_, origin) => origin.stop()], ["an End", (show) => show.endEvent()]]) {
+const ENDINGS = {
+  "a stop": (_, origin) => origin.stop(),
+  "an End": (show) => show.endEvent(),
+  "an End that comes after the last keyframe has ceased to wait": (show) => sleep(2000).then(() => show.endEvent()),
+};
+for (const [name, finish] of Object.entries(ENDINGS)) {
   test(`${name} keeps a rung's last pictures`, () => Show.of(async (show) => assert.equal((await picturesOfTheRung(show, finish)) % 30, PICTURES % 30)));
 }
-
-// The source is exact all the same, and the rung's export names the loss.
-test("so does an End that comes after the last keyframe has ceased to wait for its rung", () =>
-  Show.of(async (show) => {
-    const pictures = await picturesOfTheRung(show, () => sleep(2000).then(() => show.endEvent()));
-    await knownIssue(async () => assert.equal(pictures % 30, PICTURES % 30));
-    const again = show.mixcast("archive", "export", "--data", show.data, "--rung", "80p", "--out", "again.ts");
-    await again.exited;
-    assert.match(again.err, /no video/);
-  }));

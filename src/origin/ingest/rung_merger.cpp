@@ -215,13 +215,15 @@ Instant RungMerger::next_wakeup() const {
   const Held& first = held_.front();
   if (!first.picture || !first.picture->keyframe || !worked_ || rungs_have_keyframe(first.picture->pts))
     return first.due;
-  const Instant latest = first.arrived + kLongestTranscoding;
+  return std::clamp<Instant>(keyframe_is_transcoded_by(), first.due, first.arrived + kLongestTranscoding);
+}
+
+Instant RungMerger::keyframe_is_transcoded_by() const {
   int following = -1;
   for (const Held& held : held_) {
-    if (held.picture && ++following == kFramesInTranscoder)
-      return std::clamp<Instant>(held.arrived + kTimeToTranscode, first.due, latest);
+    if (held.picture && ++following == kFramesInTranscoder) return held.arrived + kTimeToTranscode;
   }
-  return latest;
+  return kNever;
 }
 
 Bytes RungMerger::poll(Instant now) {
@@ -246,6 +248,7 @@ Bytes RungMerger::poll(Instant now) {
 
 Bytes RungMerger::finish() {
   Bytes out;
+  if (layout_) write_owed_keyframe(*layout_, out);
   if (layout_ && !rungs_[0].empty()) write_rungs(rungs_[0].back().pts + 1, false, *layout_, out);
   return out;
 }
@@ -262,17 +265,38 @@ void RungMerger::write_picture(const Held& first, const Picture& picture, Bytes&
   // Half a frame, since timestamps may be rounded.
   const std::int64_t slack = frame_time_ * kTsTicksPerSecond / 2s;
   const std::int64_t until = picture.keyframe ? picture.pts : picture.dts + reordering_ + slack;
+  if (is_on_air()) write_owed_keyframe(*first.layout, out);
+  if (is_on_air() && owed_ && first.arrived > owed_->waited_until) count_keyframe(false);
   write_rungs(picture.is_first ? std::nullopt : std::optional{until}, false, *first.layout, out);
   if (std::exchange(tables_due_, false) || picture.keyframe) write_tables(first.layout, out);
   append(out, first.bytes);
   if (!picture.keyframe) return;
-  const bool was_on_air = is_on_air();
-  missed_ = rungs_have_keyframe(picture.pts) ? 0 : missed_.value_or(0) + 1;
-  drop_before_keyframe(picture.pts);
-  if (was_on_air && missed_ != 0 && worked_) ++lapses_;
-  probation_ = missed_ != 0 && lapses_ > 1 ? kProbationKeyframes : std::max(probation_ - 1, 0);
+  judge_keyframe(first, picture);
   reordering_ = ticks_between(picture.dts, picture.pts);
+  if (owed_) return;
+  drop_before_keyframe(picture.pts);
   write_rungs(picture.pts + 1, true, *first.layout, out);
+}
+
+void RungMerger::judge_keyframe(const Held& first, const Picture& picture) {
+  const bool was_whole = !std::exchange(owed_, std::nullopt) && is_on_air();
+  const bool in_time = rungs_have_keyframe(picture.pts);
+  if (!in_time && was_whole && worked_ && !picture.is_first)
+    owed_ = {picture.pts, first.arrived + kLongestTranscoding};
+  if (!owed_ || keyframe_is_transcoded_by() <= owed_->waited_until) count_keyframe(in_time);
+}
+
+void RungMerger::count_keyframe(bool in_time) {
+  if (is_on_air() && !in_time && worked_) ++lapses_;
+  missed_ = in_time ? 0 : missed_.value_or(0) + 1;
+  probation_ = !in_time && lapses_ > 1 ? kProbationKeyframes : std::max(probation_ - 1, 0);
+}
+
+void RungMerger::write_owed_keyframe(const Layout& layout, Bytes& out) {
+  if (!owed_ || !rungs_have_keyframe(owed_->pts)) return;
+  missed_ = probation_ = 0;
+  write_rungs(owed_->pts + 1, true, layout, out);
+  owed_.reset();
 }
 
 void RungMerger::write_rungs(std::optional<std::int64_t> until, bool with_keyframe, const Layout& layout,

@@ -16,9 +16,10 @@ namespace mixcast::ingest {
 //
 // The source is held for a steady time, in which the transcoder must deliver. Only a keyframe
 // after which the source has stalled waits longer, since the transcoder needs the next frames to deliver it.
-// Rungs that lack one of the source's keyframes by then pause, until they have another in time. A transcoder
-// that falls behind again must first keep up for a while, since each pause costs the viewers who have
-// returned.
+// If the stall outlasts that wait too, the rungs' keyframe follows when the source goes on or ends.
+// Otherwise rungs that lack one of the source's keyframes pause, until they have another in time. A
+// transcoder that falls behind again must first keep up for a while, since each pause costs the viewers who
+// have returned.
 class RungMerger {
  public:
   // What the transcoder is to get: the source's video, from a keyframe on.
@@ -68,6 +69,11 @@ class RungMerger {
     bool keyframe = false;
     bool is_first = false;  // Of a transcoder.
   };
+  // A keyframe that has left without its rungs, which were on air until then.
+  struct Owed {
+    std::int64_t pts = 0;
+    Instant waited_until;
+  };
   // The ladder's tables, and the PIDs that the rungs have in them.
   struct Layout {
     std::vector<std::pair<int, Bytes>> sections;
@@ -90,6 +96,11 @@ class RungMerger {
   void take_transcoded(std::vector<AccessUnit> pictures);
   void write_tables(const std::shared_ptr<const Layout>& layout, Bytes& out);
   void write_picture(const Held& first, const Picture& picture, Bytes& out);
+  // When the rungs can have the keyframe that is held first. Never, while too few pictures follow it.
+  [[nodiscard]] Instant keyframe_is_transcoded_by() const;
+  void judge_keyframe(const Held& first, const Picture& picture);
+  void count_keyframe(bool in_time);
+  void write_owed_keyframe(const Layout& layout, Bytes& out);
   // Their pictures that are to be shown before `until`. Only the first may be a keyframe, if so told.
   void write_rungs(std::optional<std::int64_t> until, bool with_keyframe, const Layout& layout, Bytes& out);
   [[nodiscard]] bool rungs_have_keyframe(std::int64_t pts) const;
@@ -114,6 +125,7 @@ class RungMerger {
   std::map<std::size_t, std::int64_t> delivered_;  // By rung: its latest PTS.
   std::set<std::size_t> resuming_;  // Their next pictures begin anew, where the source need not.
   std::optional<int> missed_;
+  std::optional<Owed> owed_;
   int lapses_ = 0;               // Of this transcoder.
   int probation_ = 0;            // Keyframes that it has yet to deliver in time.
   std::int64_t reordering_ = 0;  // PTS less DTS, of the source's latest keyframe.
