@@ -56,7 +56,7 @@ Result<> check_sources(BroadcastOptions& options) {
     const auto& certificate = options.page.web.certificate;
     if (!certificate || is_pipe(certificate->chain) || is_pipe(certificate->key))
       return fail("--input: {}:// requires --web-cert and --web-key, as files", source.kind);
-    source.settings = {"MIXCAST_TLS_CHAIN=" + certificate->chain, "MIXCAST_TLS_KEY=" + certificate->key};
+    source.certificate = certificate;
   }
   for (const std::string& code : options.plan.languages) {
     if (!std::regex_match(code, std::regex{"[a-z]{3}"}))

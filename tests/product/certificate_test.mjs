@@ -11,21 +11,21 @@ import { Show, until } from "./harness.mjs";
 
 const FLAGS = ["--web-cert", "web.pem", "--web-key", "web.key"];
 
-async function issue(show, name, { kind = "ec -pkeyopt ec_paramgen_curve:P-256", end = "20990101000000Z" } = {}) {
+async function issue(show, name, { kind = "ec -pkeyopt ec_paramgen_curve:P-256", start = "20000101000000Z", end = "20990101000000Z" } = {}) {
   writeFileSync(join(show.folder, "index"), "");
   writeFileSync(join(show.folder, "ca.cnf"), "[ca]\ndefault_ca=c\n[c]\ndatabase=index\nnew_certs_dir=.\nrand_serial=yes\ndefault_md=sha256\npolicy=p\n[p]\ncommonName=supplied\n");
   for (const command of [
     `req -newkey ${kind} -nodes -subj /CN=${name} -keyout ${name}.key -out ${name}.csr`,
-    `ca -batch -config ca.cnf -selfsign -keyfile ${name}.key -in ${name}.csr -out ${name}.pem -startdate 20000101000000Z -enddate ${end}`,
+    `ca -batch -config ca.cnf -selfsign -keyfile ${name}.key -in ${name}.csr -out ${name}.pem -startdate ${start} -enddate ${end}`,
   ])
     assert.equal(await show.run("openssl", command.split(" ")).exited, 0);
 }
 
 const install = (show, file) => copyFileSync(join(show.folder, file), join(show.folder, file.replace(/^\w+/, "web")));
 
-const nameAt = (url) =>
+const nameAt = (url, port = 8080) =>
   new Promise((resolve, reject) => {
-    const socket = connect({ host: new URL(url).hostname, port: 8080, rejectUnauthorized: false }, () => {
+    const socket = connect({ host: new URL(url).hostname, port, rejectUnauthorized: false }, () => {
       resolve(socket.getPeerCertificate().subject.CN);
       socket.destroy();
     }).on("error", reject);
@@ -62,14 +62,28 @@ test("an event begins while only one file of the pair is renewed", () =>
     await issue(show, "old");
     await issue(show, "renewed");
     for (const file of ["old.pem", "old.key"]) install(show, file);
-    await show.broadcast("--input", `rtmp://${show.origin}:1935`, "--no-port-mapping", "--exit-at-end=false", "--web", `${show.origin}:8080`, ...FLAGS);
+    const inputs = ["--input", `rtmps://${show.origin}:1936`, "--input", `whips://${show.origin}:8189`];
+    await show.broadcast(...inputs, "--no-port-mapping", "--exit-at-end=false", "--web", `${show.origin}:8080`, ...FLAGS);
+    const names = async () => `${await Promise.all([8080, 1936, 8189].map((port) => nameAt(show.page, port)))}`;
     const api = new Api(show.control);
     install(show, "renewed.pem");
+    assert.equal(await names(), "old,old,old");
     await api.ok("POST", "events/1/end");
     await api.ok("PUT", "events/2");
-    assert.equal(await nameAt(show.page), "old");
+    assert.equal(await names(), "old,old,old");
     install(show, "renewed.key");
-    await until("the renewed one is shown", async () => (await nameAt(show.page)) === "renewed");
+    await until("the renewed one is shown", async () => (await names().catch(String)) === "renewed,renewed,renewed");
+  }));
+
+test("a certificate that is not valid yet does not replace a valid one", () =>
+  Show.of(async (show) => {
+    await issue(show, "old");
+    await issue(show, "early", { start: "20980101000000Z" });
+    for (const file of ["old.pem", "old.key"]) install(show, file);
+    const origin = await show.broadcast("--input", "-", "--no-port-mapping", "--web", `${show.origin}:8080`, ...FLAGS);
+    for (const file of ["early.pem", "early.key"]) install(show, file);
+    await origin.says(/not valid yet; the earlier pair stays in use/);
+    assert.equal(await nameAt(show.page), "old");
   }));
 
 test("a key of another kind than the certificate fails the check", () =>

@@ -56,15 +56,28 @@ Result<Intake> Intake::start(const std::vector<Source>& sources, InputPlan plan,
                      .secrets = {"MIXCAST_STREAM_ID=" + stream_id},
                      .output = intake.video_.writing.get(),
                      .errors = intake.news_.writing.get()};
-  for (const Source& source : sources)
+  for (const Source& source : sources) {
     std::ranges::copy(source.settings, std::back_inserter(intake.command_.secrets));
+    if (!source.certificate || intake.tls_) continue;
+    if (const auto used = intake.use_certificate(*source.certificate); !used) return fail("{}", used.error());
+  }
   return intake.run_ingest().and_then([&] { return intake.await_ready(); }).map([&] {
     return std::move(intake);
   });
 }
 
+Result<> Intake::use_certificate(const http::Certificate& certificate) {
+  command_.secrets.push_back("MIXCAST_TLS_CHAIN=" + certificate.chain);
+  command_.secrets.push_back("MIXCAST_TLS_KEY=" + certificate.key);
+  // The web server warns of the same files.
+  return http::follow_certificate({certificate.chain, certificate.key}).map([&](http::CurrentPair pair) {
+    tls_ = std::move(pair);
+  });
+}
+
 Result<> Intake::run_ingest() {
   Command command = command_;
+  if (tls_) command.secrets.push_back("MIXCAST_TLS_PAIR=" + http::pair_as_pem(*tls_()));
   Fd orders;
   if (controls_ != nullptr) {
     orders = controls_->ingest.connect();

@@ -30,6 +30,7 @@ class Intake {
   void end();
 
  private:
+  Result<> use_certificate(const http::Certificate& certificate);
   Result<> run_ingest();
   Result<> await_ready();
   std::vector<std::string> read_news();
@@ -39,6 +40,7 @@ class Intake {
   Pipe news_;
   std::vector<std::string> early_news_;  // What came along with "ready".
   Command command_;
+  http::CurrentPair tls_;      // If a source has a certificate.
   Instant opened_ = kLongAgo;  // Of stdin that is not known.
   bool plays_file_ = false;
   std::optional<HeldInputFolder> log_;

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/address.h"
+#include "platform/http/certificate.h"
 
 namespace mixcast {
 
@@ -11,9 +12,10 @@ namespace mixcast {
 struct Source {
   std::string
       kind;  // "rtmp", "rtmps", "srt", "srt-caller", "udp", "whip", "whips", "file", "test" or "stdin".
-  std::string path;                   // A file's.
-  Address address;                    // Where the first seven listen, or call.
-  std::vector<std::string> settings;  // NAME=value, for mixcast-ingest's environment.
+  std::string path;                              // A file's.
+  Address address;                               // Where the first seven listen, or call.
+  std::vector<std::string> settings;             // NAME=value, for mixcast-ingest's environment.
+  std::optional<http::Certificate> certificate;  // Of "rtmps" and "whips".
 
   static Result<Source> parse(const std::string& text);
   [[nodiscard]] bool is_on_network() const { return address.port != 0; }

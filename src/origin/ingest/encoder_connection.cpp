@@ -9,19 +9,12 @@
 
 namespace mixcast::ingest {
 
-Result<> EncoderConnection::use_tls(const TlsIdentity& identity) {
-  const std::shared_ptr<SSL_CTX> context{SSL_CTX_new(TLS_server_method()), SSL_CTX_free};
-  if (SSL_CTX_use_certificate_chain_file(context.get(), identity.chain.c_str()) != 1 ||
-      SSL_CTX_use_PrivateKey_file(context.get(), identity.key.c_str(), SSL_FILETYPE_PEM) != 1 ||
-      SSL_CTX_check_private_key(context.get()) != 1)
-    return fail("cannot use the certificate {} with the key {}", identity.chain, identity.key);
-  SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
+void EncoderConnection::use_tls(SSL_CTX& context) {
+  tls_ = {SSL_new(&context), SSL_free};
   // RTMP's own framing shows whether a message was cut short.
-  SSL_CTX_set_options(context.get(), SSL_OP_IGNORE_UNEXPECTED_EOF);
-  tls_ = {SSL_new(context.get()), SSL_free};
+  SSL_set_options(tls_.get(), SSL_OP_IGNORE_UNEXPECTED_EOF);
   SSL_set_fd(tls_.get(), socket_.get());
   SSL_set_accept_state(tls_.get());
-  return {};
 }
 
 ssize_t EncoderConnection::read(ByteSpan into) {

@@ -8,19 +8,13 @@
 
 namespace mixcast::ingest {
 
-// A server's certificate, as two PEM files. They are read for each connection, so a renewal needs no restart.
-struct TlsIdentity {
-  std::string chain;
-  std::string key;
-};
-
 // A blocking TCP connection, with or without TLS.
 class EncoderConnection {
  public:
   explicit EncoderConnection(Fd socket) : socket_(std::move(socket)) {}
 
   // Before the first read, which then shakes hands as the server.
-  Result<> use_tls(const TlsIdentity& identity);
+  void use_tls(SSL_CTX& context);
   // As recv(): 0 at the end, and -1 with errno.
   [[nodiscard]] ssize_t read(ByteSpan into);
   [[nodiscard]] bool read_all(ByteSpan into);

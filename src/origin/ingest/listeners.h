@@ -4,15 +4,15 @@
 #include <string>
 
 #include "base/address.h"
-#include "origin/ingest/encoder_connection.h"
 #include "origin/ingest/stage.h"
+#include "platform/http/certificate.h"
 
 namespace mixcast::ingest {
 
 // Serves encoders from a port that is already open. It never returns.
 using Listener = std::function<void()>;
 
-Result<Listener> listen_rtmp(const Address& address, std::optional<TlsIdentity> tls, Stage& stage);
+Result<Listener> listen_rtmp(const Address& address, http::CurrentPair tls, Stage& stage);
 // Callers that give `stream_id`, unless that is empty, are heard however many others call.
 Result<Listener> listen_srt(const Address& address, std::string stream_id, Stage& stage);
 struct SrtCall {
@@ -24,7 +24,8 @@ struct SrtCall {
 // For an encoder or a gateway that listens. It calls again whenever it has no connection.
 Listener call_srt(SrtCall call, Stage& stage);
 // Offers come by HTTP, and media by UDP, to the same port number.
-Result<Listener> listen_whip(const Address& address, const std::optional<TlsIdentity>& tls, Stage& stage);
+Result<Listener> listen_whip(const Address& address, const std::optional<http::Certificate>& tls,
+                             Stage& stage);
 Result<Listener> listen_udp(const Address& address, Stage& stage);
 
 }  // namespace mixcast::ingest

@@ -22,14 +22,18 @@ std::string setting(const char* name) {
   return value != nullptr ? value : "";
 }
 
+http::Certificate certificate() { return {setting("MIXCAST_TLS_CHAIN"), setting("MIXCAST_TLS_KEY")}; }
+
 Result<Listener> listen(const std::string& protocol, const Address& address, Stage& stage) {
   if (protocol == "udp") return listen_udp(address, stage);
   if (stage.key().empty()) return fail("MIXCAST_STREAM_KEY is not set");
-  const TlsIdentity tls{setting("MIXCAST_TLS_CHAIN"), setting("MIXCAST_TLS_KEY")};
-  if (protocol == "rtmp") return listen_rtmp(address, std::nullopt, stage);
-  if (protocol == "rtmps") return listen_rtmp(address, tls, stage);
+  if (protocol == "rtmp") return listen_rtmp(address, {}, stage);
+  if (protocol == "rtmps")
+    return http::follow_certificate(certificate()).and_then([&](const http::CurrentPair& tls) {
+      return listen_rtmp(address, tls, stage);
+    });
   if (protocol == "whip") return listen_whip(address, std::nullopt, stage);
-  if (protocol == "whips") return listen_whip(address, tls, stage);
+  if (protocol == "whips") return listen_whip(address, certificate(), stage);
   if (protocol == "srt") return listen_srt(address, setting("MIXCAST_STREAM_ID"), stage);
   if (protocol != "srt-caller") return fail("{}", kUsage);
   return call_srt({address, setting("MIXCAST_CALL_PASSPHRASE"), setting("MIXCAST_CALL_STREAMID"),
@@ -39,6 +43,9 @@ Result<Listener> listen(const std::string& protocol, const Address& address, Sta
 
 Result<> serve_encoders(std::span<const std::string> words, Stage& stage) {
   stage.set_key(setting("MIXCAST_STREAM_KEY"));
+  if (const std::string pem = setting("MIXCAST_TLS_PAIR"); !pem.empty())
+    http::inherit_pair(certificate(), pem);
+  unsetenv("MIXCAST_TLS_PAIR");  // FFmpeg has no use for it.
   std::vector<Listener> listeners;
   for (; !words.empty(); words = words.subspan(2)) {
     auto listener = Address::parse(words[1]).and_then([&](auto at) { return listen(words[0], at, stage); });

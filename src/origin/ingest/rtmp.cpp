@@ -77,14 +77,13 @@ Result<> publish(RtmpSession& session, const std::string& who, Stage::Turn& turn
   return outcome;
 }
 
-using Tls = std::optional<TlsIdentity>;
+using Tls = http::CurrentPair;  // Empty for plain RTMP.
 
 void serve(Fd caller, const std::string& who, const Tls& tls, Stage& stage, Strangers& strangers) {
   const int socket = caller.get();
   RtmpSession session{std::move(caller)};
-  const Result<> ready = tls ? session.use_tls(*tls) : Result<>{};
-  if (!ready) tell_refusal(who, ready.error());
-  const auto key = ready ? session.await_publish() : std::nullopt;
+  if (tls) session.use_tls(*tls());
+  const auto key = session.await_publish();
   strangers.remove(socket);
   if (!key) return;
   if (!stage.is_key(*key)) {
@@ -121,7 +120,7 @@ void serve(Fd caller, const std::string& who, const Tls& tls, Stage& stage, Stra
 
 }  // namespace
 
-Result<Listener> listen_rtmp(const Address& address, std::optional<TlsIdentity> tls, Stage& stage) {
+Result<Listener> listen_rtmp(const Address& address, http::CurrentPair tls, Stage& stage) {
   return open_port(SOCK_STREAM, address).map([&](const std::shared_ptr<Fd>& port) -> Listener {
     return [port, tls = std::move(tls), &stage] { accept_encoders(*port, tls, stage); };
   });

@@ -17,7 +17,7 @@ class RtmpSession {
  public:
   explicit RtmpSession(Fd socket) : connection_(std::move(socket)) {}
   // For RTMPS, before all else.
-  Result<> use_tls(const TlsIdentity& identity) { return connection_.use_tls(identity); }
+  void use_tls(SSL_CTX& context) { connection_.use_tls(context); }
 
   // Answers the encoder until it asks to publish. Returns the stream key that it gave.
   [[nodiscard]] std::optional<std::string> await_publish();

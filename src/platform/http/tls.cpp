@@ -10,6 +10,8 @@
 #include <map>
 #include <thread>
 
+#include "platform/http/certificate.h"
+
 namespace mixcast::http {
 namespace {
 
@@ -52,19 +54,36 @@ class TlsTransport final : public Transport {
 };
 
 // Each connection holds a reference of its own to OpenSSL's context, so this one may go first.
-Result<std::shared_ptr<asio::ssl::context>> load(const Certificate& certificate) {
-  const auto unusable = [&](std::string_view why) {
-    return fail("cannot use the certificate {} with the key {}: {}", certificate.chain, certificate.key, why);
-  };
+std::shared_ptr<asio::ssl::context> new_context() {
   auto context = std::make_shared<asio::ssl::context>(asio::ssl::context::tls_server);
   SSL_CTX_set_min_proto_version(context->native_handle(), TLS1_2_VERSION);
   SSL_CTX_set_info_callback(context->native_handle(), time_handshake);
+  return context;
+}
+
+bool is_premature(asio::ssl::context& context) {
+  return X509_cmp_current_time(X509_get0_notBefore(SSL_CTX_get0_certificate(context.native_handle()))) > 0;
+}
+
+bool is_valid(asio::ssl::context& context) {
+  return !is_premature(context) &&
+         X509_cmp_current_time(X509_get0_notAfter(SSL_CTX_get0_certificate(context.native_handle()))) > 0;
+}
+
+Result<std::shared_ptr<asio::ssl::context>> load(const Certificate& certificate,
+                                                 asio::ssl::context* in_use = nullptr) {
+  const auto unusable = [&](std::string_view why) {
+    return fail("cannot use the certificate {} with the key {}: {}", certificate.chain, certificate.key, why);
+  };
+  auto context = new_context();
   boost::system::error_code error;
   context->use_certificate_chain_file(certificate.chain, error);
   if (!error) context->use_private_key_file(certificate.key, asio::ssl::context::pem, error);
   const bool is_pair = !error && SSL_CTX_check_private_key(context->native_handle()) == 1;
   ERR_clear_error();
   if (!is_pair) return unusable(error ? error.message() : "the key is of another kind");
+  if (in_use != nullptr && is_valid(*in_use) && is_premature(*context))
+    return unusable("it is not valid yet");
   std::tm end{};
   ASN1_TIME_to_tm(X509_get0_notAfter(SSL_CTX_get0_certificate(context->native_handle())), &end);
   *certificate.expires = timegm(&end);
@@ -106,13 +125,13 @@ class Renewing {
     return std::make_unique<TlsTransport>(socket, *context());
   }
 
- private:
-  using Stamps = std::array<std::tuple<ino_t, std::time_t, long>, 2>;
-
   [[nodiscard]] std::shared_ptr<asio::ssl::context> context() const {
     const std::scoped_lock lock{good_->mutex};
     return good_->context;
   }
+
+ private:
+  using Stamps = std::array<std::tuple<ino_t, std::time_t, long>, 2>;
 
   [[nodiscard]] Stamps stamps() const {
     const auto of = [](const std::string& path) {
@@ -125,7 +144,7 @@ class Renewing {
 
   Result<> reload() {
     const Stamps before = stamps();
-    return load(certificate_).map([&](const std::shared_ptr<asio::ssl::context>& context) {
+    return load(certificate_, context().get()).map([&](const std::shared_ptr<asio::ssl::context>& context) {
       const std::scoped_lock lock{good_->mutex};
       good_->context = context;
       loaded_ = before;
@@ -163,6 +182,40 @@ Result<Connection::MakeTransport> transport_for(const std::optional<Certificate>
   const auto tls = std::make_shared<Renewing>(*certificate);
   return tls->start().map(
       [&] { return Connection::MakeTransport{std::bind_front(&Renewing::transport, tls)}; });
+}
+
+Result<CurrentPair> follow_certificate(const Certificate& certificate) {
+  const auto tls = std::make_shared<Renewing>(certificate);
+  return tls->start().map([&]() -> CurrentPair {
+    return [tls] {
+      const auto context = tls->context();
+      return std::shared_ptr<SSL_CTX>{context, context->native_handle()};
+    };
+  });
+}
+
+std::string pair_as_pem(SSL_CTX& context) {
+  const std::unique_ptr<BIO, int (*)(BIO*)> text{BIO_new(BIO_s_mem()), BIO_free};
+  PEM_write_bio_X509(text.get(), SSL_CTX_get0_certificate(&context));
+  STACK_OF(X509)* chain = nullptr;
+  SSL_CTX_get0_chain_certs(&context, &chain);
+  for (int i = 0; i < sk_X509_num(chain); ++i) PEM_write_bio_X509(text.get(), sk_X509_value(chain, i));
+  PEM_write_bio_PrivateKey(text.get(), SSL_CTX_get0_privatekey(&context), nullptr, nullptr, 0, nullptr,
+                           nullptr);
+  std::string pem(BIO_ctrl_pending(text.get()), '\0');
+  BIO_read(text.get(), pem.data(), static_cast<int>(pem.size()));
+  return pem;
+}
+
+void inherit_pair(const Certificate& certificate, const std::string& pem) {
+  const auto context = new_context();
+  boost::system::error_code error;
+  context->use_certificate_chain(asio::buffer(pem), error);
+  if (!error) context->use_private_key(asio::buffer(pem), asio::ssl::context::pem, error);
+  ERR_clear_error();
+  const auto good = last_good_of(certificate);
+  const std::scoped_lock lock{good->mutex};
+  if (!error) good->context = context;
 }
 
 Result<> check_certificate(const std::optional<Certificate>& certificate) {

@@ -145,11 +145,12 @@ class Endpoint {
 
 }  // namespace
 
-Result<Listener> listen_whip(const Address& address, const std::optional<TlsIdentity>& tls, Stage& stage) {
+Result<Listener> listen_whip(const Address& address, const std::optional<http::Certificate>& tls,
+                             Stage& stage) {
   return open_port_at_each_address(address).and_then([&](std::vector<Fd> ports) {
     const auto endpoint = std::make_shared<Endpoint>(address, std::move(ports), stage);
     http::ServerOptions options{.is_public = true, .max_connections = 64, .max_body_bytes = kMostOfferBytes};
-    if (tls) options.certificate = {tls->chain, tls->key};
+    options.certificate = tls;
     return http::Server::start(address, std::bind_front(&Endpoint::respond, endpoint), options)
         .map([&](http::Server server) -> Listener {
           return [endpoint, kept = std::make_shared<http::Server>(std::move(server))] {
