@@ -6,7 +6,7 @@
 
 **Cause.** The disk could only refute a reading of the event clock, because it might be an old copy.
 
-**Fix.** A folder shows whether it is a copy. If it is not, and neither the key's mark nor a tracker knows more, the event clock goes on 10 s after the last time in it. Trackers and viewers first get 3 s to tell the running clock. A partner's later segments move the reading on.
+**Fix.** A folder shows whether it is a copy. If it is not, and neither the key's mark nor a tracker knows more, the event clock goes on [just after the last time in it](resumed-clock-runs-ahead.md). Trackers and viewers first get 3 s to tell the running clock. A partner's later segments move the reading on.
 
 **Cost.** The recording's local times stay ahead until the server has been down for that long. An empty or restored folder still waits. If the key has meanwhile been used with another folder, all clocks are set back, and no witness is left, numbers can come twice.
 

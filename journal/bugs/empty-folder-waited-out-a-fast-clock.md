@@ -10,4 +10,7 @@
 
 **What is left.** If the folder and the mark are both copies, nothing bounds the numbers that were used, and the server waits. An old mark that is written over the original in place passes for it.
 
-**Test.** `OriginRestart.…ItGoesOnFromItsMark`, and `…WithOnlyACopyOfItsMark…` for the wait.
+**Why no rule can end that wait.** An old copy under clocks that were set back gives the server the same files and readings as a fresh copy under corrected clocks.
+In the first case the original may have used any number after the copy's, and only a right clock passes them all. The kernel's flag for a synchronized clock was considered, but it is also set under a wrong time server.
+
+**Test.** `Restart.GoesOnFromACopy…` is expected to fail, and bounds the wait. `OriginRestart.…ItGoesOnFromItsMark`, and `…WithOnlyACopyOfItsMark…` for the wait.

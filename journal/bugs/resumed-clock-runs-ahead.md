@@ -1,11 +1,14 @@
-# Numbers can fall after a clock was resumed from the folder
+# A resumed clock ran ahead, and a later start numbered lower
 
-**Found by** the contract's check, in the story of a clock that is set back.
+**Found by** the check of the promises (O2, in `clock_set_back`).
 
-**How it showed.** The fourth start published a number about 900 below an earlier one. It had lost its disk, its trackers and its viewers, and the clocks were right again.
+**How it showed.** An origin restarted with all clocks set back, and went on from its folder. A later start, with an empty disk and only true clocks to go by, began about 1,100 numbers below the run before it.
 
-**Cause.** By reading: a resumed clock steps 10 s beyond the folder, and so runs ahead of the true time.
+**Cause.** The event clock was resumed 10 s after the last moment in the folder. After a quick restart that is 9 s ahead of the true time, and every later run inherits the lead.
 
-**Fix.** None yet. Only partners need that step, so a lone origin could take 0.1 s. That is untried.
+**Fix.** A lone origin steps by 250 ms, so its clock stays behind the lost one unless it was back sooner than that. To its archive this is any quick restart.
+Partners keep the 10 s. They need them to tell new input from a version of the old, and their terms keep the numbers rising.
 
-**Test.** `Restart.GoesOnFromItsOwnFolder…` bounds the step, and expects it to be too large.
+**Not chosen.** Storing the boot clock in the mark is exact, but not after a reboot. A start by wall clocks could step ahead too, but the leads would add up.
+
+**Test.** `Restart.NumbersRiseWhenOnlyTrueClocksAreLeft…`, and `Restart.GoesOnFromItsOwnFolder…`, which was expected to fail. The story broke in three of three runs before, and holds now.

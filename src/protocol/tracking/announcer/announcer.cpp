@@ -19,12 +19,14 @@ constexpr Duration kStaleTestimony = 1min;
 constexpr Duration kWaitForViewers = 2s;
 // Whoever still has the event clock gets this long to tell it, before it is resumed from the folder.
 constexpr Duration kWaitToResume = 3s;
-// More than two inputs may be apart, so that nothing new passes for a version of what is stored.
-constexpr Duration kResumingStep = 10s;
 constexpr Duration kFirstWarning = 1s;
 constexpr Duration kWarningInterval = 10s;
 constexpr Duration kAudienceGoesStale = 2s;
 constexpr std::size_t kMostIntroductions = 4096;
+
+// With partners it is more than two inputs may be apart, so that nothing new passes for a version of what is
+// stored. A lone origin has no terms: if its clock overtook the lost one, a later start could number lower.
+Duration resuming_step(const AnnouncerConfig& config) { return config.elected ? 10s : 250ms; }
 
 }  // namespace
 
@@ -78,7 +80,7 @@ void Announcer::set_wall_clock(Instant now, EventTime time) {
 }
 
 void Announcer::note_moment(Instant now, EventTime time) {
-  if (config_.last_moment && time > *config_.last_moment + kResumingStep + (now - created_))
+  if (config_.last_moment && time > *config_.last_moment + resuming_step(config_) + (now - created_))
     config_.last_moment = time - (now - created_);
 }
 
@@ -330,7 +332,8 @@ std::vector<Testimony> Announcer::recent_testimonies() const {
 OwnKnowledge Announcer::own_knowledge(Instant now) const {
   const Duration age = now - created_;
   OwnKnowledge own{config_.wall_clock + age, config_.last_stored, config_.key_is_new, config_.elected};
-  if (config_.last_moment && age >= kWaitToResume) own.resumed = *config_.last_moment + kResumingStep + age;
+  if (config_.last_moment && age >= kWaitToResume)
+    own.resumed = *config_.last_moment + resuming_step(config_) + age;
   return own;
 }
 
