@@ -8,6 +8,6 @@
 
 **Fix.** They return the error. An export, a prune and a start fail with it. The two stocks of a pair are read again each second until they work.
 
-**What is left.** Where an empty list only keeps more or copies again, as in thinning and the index, it still stands in for an error.
+**What is left.** Where an empty list only keeps more or copies again, as in thinning and the index, it still stands in for an error. [Other reads](failed-reads-passed-for-nothing.md) were mended later.
 
 **Test.** `FailedListing.*` fails each listing in turn.

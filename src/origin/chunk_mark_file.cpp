@@ -26,7 +26,9 @@ std::optional<ChunkMark> ChunkMarkFile::read(EventTime now) const {
   const std::uint64_t age_us = static_cast<std::uint64_t>(now.time_since_epoch() / 1us) - in.u64();
   if (age_us > kOldest / 1us) return std::nullopt;
   // The next event's numbers jump, which tells it from a restart at a relay that has missed the End.
-  const std::set<EventTime> ends = read_notes(path_.parent_path()).value_or(Notes{}).times_of_ends();
+  const auto notes = read_notes(path_.parent_path());
+  if (!notes) return std::nullopt;
+  const std::set<EventTime> ends = notes->times_of_ends();
   if (ends.lower_bound(now - Duration{age_us}) != ends.end()) return std::nullopt;
   return read_chunk_mark(in);
 }

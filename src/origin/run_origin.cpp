@@ -365,9 +365,10 @@ class OriginHost {
 Result<> run_origin(const OriginOptions& options, OriginConfig config) {
   claim_priority();
   Disk disk;
-  const SegmentId witnessed = KeyMark{options.key_file, config.event.key.channel}.found().number;
+  const KeyMark witness{options.key_file, config.event.key.channel};
+  if (!witness.was_read()) return witness.was_read();
   const bool is_no_copy = is_original(options.data);
-  auto archive = Archive::open(options.data, disk, options.retention, witnessed);
+  auto archive = Archive::open(options.data, disk, options.retention, witness.found().number);
   if (!archive) return fail("{}", archive.error());
   auto socket = UdpSocket::bind(options.listen);
   if (!socket) return fail("{}", socket.error());
@@ -376,6 +377,7 @@ Result<> run_origin(const OriginOptions& options, OriginConfig config) {
   if (!events) return fail("{}", events.error());
   KeyMark mark{options.key_file,
                config.event.key.channel};  // Again, now that no earlier origin can write it.
+  if (!mark.was_read()) return mark.was_read();
   mark.serve(options.data);
   const HighWater water = high_water(*archive, mark);
   config.event.last_stored = water.time;

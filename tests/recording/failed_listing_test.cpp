@@ -3,6 +3,8 @@
 #include <dirent.h>
 #include <dlfcn.h>
 
+#include "origin/chunk_mark_file.h"
+#include "tests/past/recorded.h"
 #include "tests/recording/kept.h"
 
 namespace {
@@ -56,6 +58,28 @@ TEST_F(FailedListing, PartsNoEventThatSpooledInputHoldsTogether) {
     const auto catalog = read_catalog(folder);
     EXPECT_TRUE(!catalog || catalog->events().size() == 1);
   });
+}
+
+TEST_F(FailedListing, OpensNoRehearsalToRewind) {
+  Recorded archive;
+  const std::vector<Segment> rehearsal = archive.run_of(frames_of(show, 0, 210));
+  archive.store(rehearsal);
+  archive.end_after(rehearsal.back());
+  with_each_failure([&] {
+    archive.open(24h, kShowBegins - 1h);
+    for (int asked = 0; asked < 2; ++asked)
+      EXPECT_EQ(archive.source->fetch_head("", {}).head.value_or(past::Head{}).event, "");
+  });
+}
+
+TEST_F(FailedListing, CarriesNoChunkNumbersAcrossAnEnd) {
+  ChunkMarkFile{folder}.note({.born = kShowBegins, .dealing = Dealing{.chunk = ChunkMark{7}}});
+  ASSERT_TRUE(ChunkMarkFile{folder}.read(kShowBegins + 9s));
+  start(true);
+  store(0, 100);
+  end_at(100);
+  listings_left = 1;
+  EXPECT_FALSE(ChunkMarkFile{folder}.read(kShowBegins + 9s));
 }
 
 }  // namespace

@@ -60,9 +60,7 @@ Result<SettingsFile> SettingsFile::open(Path folder, const Values& flags) {
     return fail("{}: {}. Remove it to go back to the flags' title and stream key", path.string(),
                 own.error());
   file.saved_ = *settings;
-  if (const auto poster = read_file(file.poster_path(*settings), Poster::kMaxBytes);
-      poster && sha256_hex(*poster) == settings->poster_name())
-    file.saved_.poster = make_poster({poster->begin(), poster->end()}).value_or(nullptr);
+  file.saved_.poster = file.read_poster(*settings);
   for (const auto& [name, digest] : file.flag_digests_) {
     if (own->flags[name] != digest) file.changed_flags_[name] = flags.at(name);
   }
@@ -71,6 +69,13 @@ Result<SettingsFile> SettingsFile::open(Path folder, const Values& flags) {
   file.predates_revocations_ = !own->has_revocations;
   file.is_stale_ = file.predates_revocations_ || !file.changed_flags_.empty();
   return file;
+}
+
+SharedPoster SettingsFile::read_poster(const Settings& settings) const {
+  if (settings.poster_name().empty()) return nullptr;
+  const auto poster = read_file(poster_path(settings), Poster::kMaxBytes);
+  if (!poster || sha256_hex(*poster) != settings.poster_name()) return nullptr;
+  return make_poster({poster->begin(), poster->end()}).value_or(nullptr);
 }
 
 Result<> SettingsFile::save(const Settings& settings, const std::vector<std::string>& revocation_lines) {

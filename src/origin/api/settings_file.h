@@ -22,6 +22,8 @@ class SettingsFile {
   [[nodiscard]] std::optional<std::vector<std::string>> revocation_lines() const {
     return predates_revocations_ ? std::nullopt : std::optional{revocation_lines_};
   }
+  // The one that they name. Null if it cannot be read.
+  [[nodiscard]] SharedPoster read_poster(const Settings& settings) const;
   // After a failure the file says what it said before, as far as the disk allows.
   Result<> save(const Settings& settings, const std::vector<std::string>& revocation_lines);
 

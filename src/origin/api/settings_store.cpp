@@ -142,6 +142,7 @@ bool SettingsStore::commit_facts() {
 
 Outcome<> SettingsStore::commit(const Edit& edit) {
   if (revocations_.read_into(settings_)) publish(with_own_changes(settings_));
+  if (!shared_ && !settings_.poster) settings_.poster = file_.read_poster(settings_);
   Outcome<> edited;
   const Instant began = host_now();
   const Outcome<Settings> next = agree(edit, edited);

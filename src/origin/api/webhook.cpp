@@ -7,6 +7,7 @@
 
 #include "base/crypto/crypto.h"
 #include "origin/api/settings_file.h"
+#include "origin/archive/disk.h"
 #include "platform/http/client.h"
 
 namespace mixcast::api {
@@ -20,6 +21,7 @@ constexpr Duration kFirstPause = 250ms;
 constexpr Duration kLongestPause = 30s;
 constexpr Duration kSettingsLast = 1s;
 constexpr Duration kWaitForEtcd = 5s;
+constexpr Duration kWaitForDisk = 30s;
 constexpr std::size_t kMaxOutboxBytes = 16'000'000;
 
 std::string to_base64(ByteView bytes) {
@@ -29,9 +31,10 @@ std::string to_base64(ByteView bytes) {
   return text;
 }
 
-std::deque<WebhookMessage> read_outbox(const Path& path) {
+Result<std::deque<WebhookMessage>> read_outbox(const Path& path) {
+  if (!is_there(path)) return {};
   const auto bytes = read_file(path, kMaxOutboxBytes);
-  if (!bytes) return {};
+  if (!bytes) return fail("{}", bytes.error());
   try {
     return nlohmann::json::parse(*bytes).get<std::deque<WebhookMessage>>();
   } catch (const nlohmann::json::exception&) {
@@ -56,8 +59,21 @@ Webhook::Webhook(std::string url, const Seed& secret, Path outbox)
     : secret_(secret),
       outbox_(std::move(outbox)),
       status_{.url = std::move(url), .secret = "whsec_" + to_base64(secret)},
-      pending_(read_outbox(outbox_)),
-      sender_(std::bind_front(&Webhook::run, this)) {}
+      sender_(std::bind_front(&Webhook::run, this, load())) {}
+
+// A disk's errors may pass. Until then nothing is posted or saved, which would overtake or replace the
+// file's.
+bool Webhook::load() {
+  const auto stored = read_outbox(outbox_);
+  if (!stored && host_now() - created_ < kWaitForDisk) return false;
+  if (!stored) warn(fmt::format("{}, so its webhook messages are not sent", stored.error()));
+  const std::scoped_lock lock{mutex_};
+  const bool has_unsaved = !pending_.empty();
+  if (stored && !is_loaded_) pending_.insert(pending_.begin(), stored->begin(), stored->end());
+  is_loaded_ = true;
+  if (has_unsaved) save();
+  return true;
+}
 
 void Webhook::set_url(const std::string& url, std::optional<Instant> current_at) {
   const std::scoped_lock lock{mutex_};
@@ -80,6 +96,7 @@ void Webhook::send(WebhookMessage message) {
 void Webhook::clear() {
   const std::scoped_lock lock{mutex_};
   pending_.clear();
+  is_loaded_ = true;
   save();
 }
 
@@ -97,7 +114,8 @@ Webhook::Status Webhook::status() const {
   return status;
 }
 
-void Webhook::run(const std::stop_token& stop) {
+void Webhook::run(bool has_outbox, const std::stop_token& stop) {
+  for (; !has_outbox && !stop.stop_requested(); has_outbox = load()) std::this_thread::sleep_for(100ms);
   Duration pause{};
   for (std::unique_lock lock{mutex_}; changed_.wait(lock, stop, [&] {
          return !pending_.empty() && current_at_;
@@ -147,6 +165,7 @@ Result<> Webhook::deliver(const std::string& url, const WebhookMessage& message,
 }
 
 void Webhook::save() {
+  if (!is_loaded_) return;
   disk_.post([this](const std::stop_token&) {
     std::unique_lock lock{mutex_};
     const std::deque<WebhookMessage> pending = pending_;

@@ -44,19 +44,22 @@ class Webhook {
   [[nodiscard]] Status status() const;
 
  private:
-  void run(const std::stop_token& stop);
+  void run(bool has_outbox, const std::stop_token& stop);
   void wait_for_settings(std::unique_lock<std::mutex>& lock, const std::stop_token& stop);
   Result<> deliver(const std::string& url, const WebhookMessage& message, const std::stop_token& stop) const;
+  bool load();
   void save();
 
   const Seed secret_;
   const Path outbox_;
+  const Instant created_ = host_now();
   mutable std::mutex mutex_;
   std::condition_variable_any changed_;
   Status status_;
   std::optional<Instant> current_at_;
   std::optional<Instant> waited_in_vain_;  // The value of `current_at_` then.
   std::deque<WebhookMessage> pending_;
+  bool is_loaded_ = false;
   standby::Worker disk_;
   std::jthread sender_;
 };

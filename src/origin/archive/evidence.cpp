@@ -182,6 +182,7 @@ Result<Evidence> read_evidence(const Path& folder) {
   // The key may be beside it, and its mark newer than a backup, or than an archive from before those files.
   const bool heeds_mark = *newest.rbegin() == 0 || evidence.company == Evidence::Company::kAlone;
   const auto mark = heeds_mark ? KeyMark::beside(folder / "event.key") : std::nullopt;
+  if (mark && !mark->was_read()) evidence.newest_was_read = mark->was_read();
   return read_notes(folder).map([&](Notes notes) {
     // A later event may have been held with this key in another folder.
     if (mark && (!mark->is_lent() || notes.inside_event(*newest.rbegin())))

@@ -13,8 +13,11 @@ namespace mixcast {
 
 KeyMark::KeyMark(const Path& key_file, const ChannelId& channel)
     : path_(key_file.string() + ".used"), prefix_(to_hex(channel) + " ") {
-  const Bytes bytes = read_file(path_, 4096).value_or(Bytes{});
-  const std::string line{bytes.begin(), bytes.end()};
+  const auto bytes = read_file(path_, SIZE_MAX);
+  if (!bytes && errno != ENOENT && errno != ENOTDIR && errno != EISDIR && errno != EACCES)
+    was_read_ = fail("{}. Remove that file if it is lost for good", bytes.error());
+  if (!bytes) return;
+  const std::string line{bytes->begin(), bytes->end()};
   if (!line.starts_with(prefix_)) return;
   const Fd writable{::open(path_.c_str(), O_WRONLY | O_CLOEXEC)};
   key_is_new_ = writable && line == line_for_new_key(writable);
@@ -66,6 +69,7 @@ void KeyMark::advance(HighWater reached) {
 
 void KeyMark::note_end(const Path& key_file, const ChannelId& channel, SegmentId last) {
   KeyMark mark{key_file, channel};
+  if (!mark.was_read().or_else(warn)) return;
   mark.ended_ = std::max(mark.ended_, last);
   mark.advance({});
 }

@@ -23,6 +23,8 @@ class KeyMark {
   // Whether it last served another folder than the key's own.
   [[nodiscard]] bool is_lent() const { return lent_; }
 
+  // It fails if the disk has refused it. One that this user may not read only says nothing.
+  [[nodiscard]] const Result<>& was_read() const { return was_read_; }
   // What it said when it was opened.
   [[nodiscard]] const HighWater& found() const { return found_; }
   // All up to this number belongs to events that were ended.
@@ -45,6 +47,7 @@ class KeyMark {
 
   Path path_;
   std::string prefix_;
+  Result<> was_read_;
   HighWater found_;
   SegmentId ended_ = 0;
   bool key_is_new_ = false;

@@ -51,7 +51,7 @@ bool was_numbered_between(const Note& note, EventTime from, EventTime to) {
 
 // It has the reason, and on a second line twice the last number of the events that it does not concern.
 std::optional<IncompleteMark> read_incomplete_mark(const Path& folder, const Catalog& catalog) {
-  if (::access((folder / kIncomplete).c_str(), F_OK) != 0) return std::nullopt;
+  if (!is_there(folder / kIncomplete)) return std::nullopt;
   const Bytes bytes = read_file(folder / kIncomplete, 4096).value_or(Bytes{});
   std::istringstream text{std::string{bytes.begin(), bytes.end()}};
   IncompleteMark mark;

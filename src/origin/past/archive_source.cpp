@@ -2,6 +2,7 @@
 
 #include <mutex>
 
+#include "origin/archive/disk.h"
 #include "origin/archive/rung_names.h"
 #include "origin/past/event_map.h"
 #include "origin/past/rung_slicer.h"
@@ -31,9 +32,7 @@ EventMap::Reading read_lead_in(const EventMap& map, std::size_t keyframe) {
 class SliceCutter final : public ArchiveSource {
  public:
   SliceCutter(ArchiveOptions options, EventTime opened) : options_(std::move(options)), opened_(opened) {
-    // The event's clock may be ahead of this machine's.
-    for (const EventTime end : read_notes(options_.folder).value_or(Notes{}).times_of_ends())
-      opened_ = std::max(opened_, end + 1ms);
+    std::ignore = knows_opening();
   }
 
   void set_horizon(const Horizon& horizon) override {
@@ -44,6 +43,7 @@ class SliceCutter final : public ArchiveSource {
   void set_key(const std::optional<ServerKey>& key) override { is_open_ = !key; }
 
   Answer fetch_head(const std::string& /*folder*/, const std::stop_token& /*stop*/) override {
+    if (!knows_opening()) return {};
     const std::shared_ptr<const View> before = view();
     std::unique_lock lock{mutex_};
     Horizon horizon = horizon_;  // Before the map, which then has all that it speaks of.
@@ -91,6 +91,15 @@ class SliceCutter final : public ArchiveSource {
     Head head;
     EventTime settled;
   };
+
+  // The event's clock may be ahead of this machine's, so the opening is moved behind every End.
+  bool knows_opening() {
+    if (has_read_ends_ || !is_there(options_.folder)) return has_read_ends_ = true;
+    const auto notes = read_notes(options_.folder);
+    if (!notes) return false;
+    for (const EventTime end : notes->times_of_ends()) opened_ = std::max(opened_, end + 1ms);
+    return has_read_ends_ = true;
+  }
 
   std::shared_ptr<const View> view() {
     const std::scoped_lock lock{mutex_};
@@ -146,6 +155,7 @@ class SliceCutter final : public ArchiveSource {
 
   const ArchiveOptions options_;
   EventTime opened_;
+  bool has_read_ends_ = false;
   std::atomic<bool> is_open_ = true;
   std::mutex mutex_;
   Horizon horizon_;
