@@ -1,56 +1,13 @@
 #include <gmock/gmock.h>
 
 #include "protocol/tracking/announcer/run_start.h"
-#include "tests/support/known_issue.h"
-#include "tests/tracker/harness.h"
+#include "tests/tracker/restart.h"
 
 namespace mixcast::tracker_test {
 namespace {
 
 using testing::Contains;
 using testing::HasSubstr;
-
-Duration time_to_ready(World& world, const Host& origin) {
-  return world.run_until([&] { return origin.origin->first_segment().has_value(); }, 30s);
-}
-
-// An event that has run for a minute, whose origin has just been killed.
-class Restart : public testing::Test {
- protected:
-  void run_event(int viewers = 0) {
-    Host& origin = world.start_event();
-    audience = world.add_audience(viewers);
-    world.run_for(60s);
-    last_birth = world.event_time(origin);
-    world.kill(origin);
-  }
-  // How far the new run's clock is ahead of where the old one's would be.
-  Duration jump_of(const OriginOptions& options) {
-    origin = &world.add_origin(options);
-    waited = time_to_ready(world, *origin);
-    EXPECT_GT(origin->origin->first_segment(), last_birth.time_since_epoch() / 1ms);
-    return world.event_time(*origin) - (last_birth + waited);
-  }
-  void expect_waiting(const OriginOptions& options, const std::string& reason) {
-    origin = &world.add_origin(options);
-    world.run_for(20s);
-    EXPECT_FALSE(origin->origin->first_segment());
-    EXPECT_THAT(origin->warnings, Contains(HasSubstr(reason)));
-  }
-  // That viewer has verified the newest segment of a run that has lasted until `last_birth`.
-  SegmentId give_receipt(const Host& viewer) {
-    Receipt receipt{viewer.viewer->beacon()->first_segment + 1800, last_birth};
-    receipt.signature = sign_receipt(real_crypto(), world.key(), receipt);
-    viewer.viewer->keep_receipt(receipt);
-    return receipt.number;
-  }
-
-  World world;
-  std::vector<Host*> audience;
-  EventTime last_birth;
-  Host* origin = nullptr;
-  Duration waited{};
-};
 
 TEST(FirstStart, TakesOneRoundTrip) {
   World world;
@@ -225,41 +182,6 @@ TEST_F(Restart, WaitsWhenAllClocksAreBehindTheDisk) {
   run_event();
   world.restart_trackers(-1h);
   expect_waiting({-1h, last_birth - 10s}, "behind what this event has already published");
-}
-
-TEST_F(Restart, GoesOnFromItsOwnFolderOnceFastClocksHaveBeenSetRight) {
-  run_event();
-  world.restart_trackers(-1h);
-  const Duration jump =
-      jump_of({.wall_clock_error = -1h, .last_stored = last_birth, .last_moment = last_birth});
-  EXPECT_GT(jump, 0s);
-  EXPECT_LT(waited, 4s);
-  // A later start that has only true clocks to go by falls back by that step.
-  EXPECT_LT(jump, 1s);
-}
-
-TEST_F(Restart, NumbersRiseWhenOnlyTrueClocksAreLeftJustAfterAResumedRun) {
-  run_event();
-  world.restart_trackers(-1h);
-  std::ignore = jump_of({.wall_clock_error = -1h, .last_stored = last_birth, .last_moment = last_birth});
-  world.run_for(1s);
-  const SegmentId highest = world.event_time(*origin).time_since_epoch() / 1ms;
-  world.kill(*origin);
-  world.run_for(300ms);
-  world.restart_trackers(0h);
-  std::ignore = jump_of({});
-  EXPECT_GT(origin->origin->first_segment(), highest);
-}
-
-// To the origin this is WaitsWhenAllClocksAreBehindTheDisk, where it must wait.
-TEST_F(Restart, GoesOnFromACopyOnceFastClocksHaveBeenSetRight) {
-  run_event();
-  world.restart_trackers(-2min);
-  const Host& copy = world.add_origin({-2min, last_birth});
-  const Duration wait = world.run_until([&] { return copy.origin->first_segment().has_value(); }, 3min);
-  EXPECT_LT(wait, 2min + 2s);
-  EXPECT_GT(copy.origin->first_segment(), last_birth.time_since_epoch() / 1ms);
-  known_issue([&] { EXPECT_LT(wait, 20s); });
 }
 
 TEST(Partners, GoByTheEarlierOfTheirClocksUnlessTheDiskRefutesIt) {
