@@ -8,6 +8,6 @@
 
 **Fix.** Such a run becomes the recording. A server that is in sync stores its end.
 
-**What is left.** A run that goes on beyond the End gets no end.
+**What was left.** A run that went on beyond the End got no end, until [such video was dealt out](../missed-ends.md).
 
 **Test.** `product.end_verdict`.

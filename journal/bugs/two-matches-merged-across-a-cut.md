@@ -1,12 +1,20 @@
 # Two matches became one recording across a cut
 
-**Found by** the retest of the fixes for events. **Open, and a wrong answer.**
+**Found by** the retest of the fixes for events.
 
-**How it showed.** The primary was cut off from its standby and etcd, and had the only encoder of match 1. The standby ended that event and ran match 2. After they had met, the second End was 200 with `recording: 1`.
-That export exited 0 with 180 pictures: the 120 of match 1 and the 60 of match 2. It showed in 2 of 2 runs on real processes, and in one at bff3bae1.
+**How it showed.** The primary was cut off from its standby and etcd. The standby ended match 1, and began and ended match 2. Then they met. On real processes, with the cut made by nftables:
 
-**Cause.** Each server gave its match ordinal 1. The runs name different events, and the ledger's End lies between them, but neither parts them.
+| Match 1 went to | Match 2 went to | Outcome |
+| --- | --- | --- |
+| the primary | the standby | Both Ends were 200 with `recording: 1`, and that export exited 0 with both matches. |
+| the standby | the primary | `--event 1` was refused, so the first End stayed 202. |
+| both | the primary | The second End was 200 with `recording: null`. |
+| the primary | the primary, or both | The first End stayed 202. |
 
-**Tried.** Nothing. [The fix for a single such match](cut-off-primarys-match-had-no-recording.md) does not aim at it. In one run after it, both Ends were 200 with `recording: 1` at both servers, and each export had 180 pictures.
+**Cause.** Two things were believed that a cut makes false: that an ordinal names one event, and that a record names the event in which it was stored.
 
-**Test.** None.
+**Fix.** Runs of two of the API's events are never one recording. A `recording` is looked up by the API's id. What a cut-off primary has stored is dealt out by the ledger's times, and markers keep the result. [The decision](../missed-ends.md) has the options and the costs.
+
+**A wrong guess.** The first reproduction passed without the fix. Its servers shared one key file, and learned each other's ordinals from `KEY.used`.
+
+**Test.** `product.cut_events`, of which each story fails without the fix, and `MissedEnd.*`.

@@ -28,6 +28,15 @@ describe("End", { concurrency: true }, () => {
     assert.equal(await show.mixcast("archive", "export", "--data", data, "--event", 1, "--out", "part.ts").exited, 1);
   });
 
+  story("is not confirmed again once the match has been lost", async (day, show) => {
+    await day.startAlone();
+    await day.play(1, 0);
+    assert.deepEqual(await day.ask(0, "POST", "events/1/end"), ended(1, 1));
+    const data = join(show.folder, "data0");
+    for (const name of readdirSync(data).filter((each) => each.endsWith(".chunk"))) rmSync(join(data, name));
+    await until("End names the loss", async () => (await day.apis[0].ask("POST", "events/1/end")).body.holes);
+  });
+
   story("does not call a match empty while a silent partner may have it", async (day) => {
     await day.start(0, 1);
     const [primary, standby] = await day.elected();

@@ -40,18 +40,12 @@ void add_inherited(Ledger& ledger, const Ledger& inherited) {
   }
 }
 
-// What a primary that was cut off had stored of an event, by the time that its partner ended that without
-// video.
-const Catalog::Entry* find_unheard_run(EventNumber event, const Ledger::Entry& facts,
-                                       const Catalog& catalog) {
-  const auto found = std::ranges::find(catalog.events(), event, &Catalog::Entry::number);
-  return found != catalog.events().end() && facts.ordered >= found->began ? &*found : nullptr;
-}
-
-// Video that goes on beyond the End may be the next match. It gets no end, so its export says so.
-Result<> store_missed_end(const Path& data, const Catalog::Entry& video, EventTime ordered) {
-  if (video.end || video.last_born > ordered + kDatingDoubt) return {};
-  return write_note(data, end_note(video.highest, ordered, video.id));
+EventNumber last_closed(const Ledger& ledger) {
+  EventNumber last = 0;
+  for (const auto& [event, facts] : ledger.events()) {
+    if (facts.recording) last = event;
+  }
+  return last;
 }
 
 }  // namespace
@@ -144,6 +138,9 @@ void EventStore::order_end(EventNumber event, EventTime time, Done done) {
     if (event != newest && !ledger.events().contains(event)) return done(no_such_event(event, newest));
     if (event == newest) events_.ledger.add(event, {.ordered = time});
     if (!etcd_) held_.insert(event);
+    // Video may have come from a partner since, or been lost.
+    if (events_.exports(event) && trials_.contains(event) && !trials_.at(event).is_fresh())
+      forget_trial(event);
     events_.exports(event) ? void(asked_.erase(event)) : void(asked_[event] = host_now());
     publish();
     done({});
@@ -225,7 +222,8 @@ void EventStore::tend() {
   const Instant level = level_at_;
   const bool has_caught_up = level > std::exchange(seen_level_, level) + kAbsence;
   if (has_caught_up || !finishing_.empty() || !asked_.empty() ||
-      (has_unclosed_past() && host_now() >= next_reading_))
+      ((has_unclosed_past() || owes_ends_ || read_for_ != last_closed(events_.ledger)) &&
+       host_now() >= next_reading_))
     read_archive();
   std::ignore = sync();
   publish();
@@ -241,10 +239,27 @@ bool EventStore::has_unclosed_past() const {
   });
 }
 
+Result<Catalog> EventStore::store_missed_ends(const Ledger& ledger, Instant level) {
+  const bool is_level = level > host_now() - kAbsence;
+  for (;;) {
+    auto catalog = read_catalog(config_.data);
+    if (!catalog || !etcd_) return catalog;
+    const Result<bool> stored = missed_ends_.store_next(ledger, *catalog, is_level);
+    if (stored.value_or(false)) continue;
+    if (!stored && std::exchange(complaint_, stored.error()) != stored.error()) warn(complaint_);
+    owes_ends_ = !stored || std::ranges::any_of(catalog->events(), [&](const Catalog::Entry& each) {
+      return lacks_ordered_end(each, ledger, *catalog);
+    });
+    return catalog;
+  }
+}
+
 void EventStore::read_archive() {
   next_reading_ = host_now() + kReadingPeriod;
   const EventNumber in_office = etcd_ ? in_office_.load() : events_.ledger.newest();
-  const auto catalog = read_catalog(config_.data);
+  const Instant level = level_at_;
+  read_for_ = last_closed(events_.ledger);
+  auto catalog = store_missed_ends(events_.ledger, level);
   if (!catalog) {
     if (std::exchange(complaint_, catalog.error()) != catalog.error()) warn(complaint_);
     return;
@@ -262,7 +277,10 @@ void EventStore::read_archive() {
   for (const auto& [event, before] : events_.ledger.events()) {
     if (event < in_office) next.close(event, *catalog);
   }
-  find_spooled(next, *catalog);
+  // An event that has just been closed without video may yet get some.
+  if (etcd_ && last_closed(next) != std::exchange(read_for_, last_closed(next)))
+    catalog = store_missed_ends(next, level).value_or(*catalog);
+  find_spooled(next, *catalog, level);
   for (const auto& [event, before] : events_.ledger.events()) {
     const bool is_news = !before.recording || served.contains(event) ||
                          before.spooled != next[event].spooled ||
@@ -275,14 +293,12 @@ void EventStore::read_archive() {
 }
 
 // No server may have stored such an event's End, and its input would then open the next event.
-void EventStore::find_spooled(Ledger& ledger, const Catalog& catalog) {
-  const Instant level = level_at_;
+void EventStore::find_spooled(Ledger& ledger, const Catalog& catalog, Instant level) {
   for (const auto known = ledger.events(); const auto& [event, facts] : known) {
     if (!facts.recording || (facts.recording->ordinal != 0 && !facts.spooled)) continue;
     const Instant since = unpublished_since_.try_emplace(event, host_now()).first->second;
-    if (const Catalog::Entry* video = find_unheard_run(event, facts, catalog)) {
-      ledger.add(event, {.recording = video->id, .spooled = true});
-      if (level >= since) store_missed_end(config_.data, *video, *facts.ordered).or_else(warn);
+    if (facts.ordered && ledger.find_video(event, catalog) != nullptr) {
+      ledger.add(event, {.spooled = true});
       continue;
     }
     const auto span = span_of(event, ledger, catalog);
@@ -318,10 +334,12 @@ bool EventStore::owes_verdict() const {
 
 bool EventStore::is_held(EventId recording, Instant asked, const Catalog& catalog) const {
   const auto is_it = [&](const Catalog::Entry& each) { return each.id.ordinal == recording.ordinal; };
-  const auto video = std::ranges::find_if(catalog.events(), is_it);
   const bool is_level = level_at_.load() > asked;
-  if (video == catalog.events().end()) return recording.ordinal > Ledger::kSpooledBase || is_level;
-  return catalog.holds_all_of(*video) || (video->end && is_level);
+  if (std::ranges::none_of(catalog.events(), is_it))
+    return recording.ordinal > Ledger::kSpooledBase || is_level;
+  return std::ranges::any_of(catalog.events(), [&](const Catalog::Entry& video) {
+    return is_it(video) && (catalog.holds_all_of(video) || (video.end && is_level));
+  });
 }
 
 void EventStore::try_exports(const Catalog& catalog) {
@@ -337,7 +355,6 @@ void EventStore::try_exports(const Catalog& catalog) {
     held_.insert(event);
     ExportTrial& trial = trials_.try_emplace(event, config_.data, recording.ordinal).first->second;
     if (const auto holes = trial.poll(catalog)) events_.holes[event] = *holes;
-    if (events_.exports(event)) trials_.erase(event);
   }
   std::erase_if(asked_, [&](const auto& each) {
     const Duration age = host_now() - each.second;
@@ -391,11 +408,14 @@ Result<> EventStore::save(const Ledger& all) {
 // What was found of an event without video says nothing of the recording that it has got since.
 void EventStore::forget_stale_trials() {
   for (const auto& [event, facts] : events_.ledger.events()) {
-    const EventId recording = events_.ledger.recording_of(event);
-    if (std::exchange(tried_[event], recording) == recording) continue;
-    events_.holes.erase(event);
-    trials_.erase(event);
+    const std::pair subject{events_.ledger.recording_of(event), facts.old_key};
+    if (std::exchange(tried_[event], subject) != subject) forget_trial(event);
   }
+}
+
+void EventStore::forget_trial(EventNumber event) {
+  events_.holes.erase(event);
+  trials_.erase(event);
 }
 
 void EventStore::publish() {

@@ -8,7 +8,7 @@
 
 #include "origin/api/export_trial.h"
 #include "origin/api/refusal.h"
-#include "origin/archive/ledger.h"
+#include "origin/archive/missed_ends.h"
 #include "origin/closing.h"
 #include "origin/failover/heartbeat.h"
 #include "origin/failover/host/etcd.h"
@@ -81,8 +81,9 @@ class EventStore {
   Outcome<> try_begin(EventNumber event, bool may_open);
   [[nodiscard]] bool has_unclosed_past() const;
   void read_archive();
+  Result<Catalog> store_missed_ends(const Ledger& ledger, Instant level);
   [[nodiscard]] bool is_held(EventId recording, Instant asked, const Catalog& catalog) const;
-  void find_spooled(Ledger& ledger, const Catalog& catalog);
+  void find_spooled(Ledger& ledger, const Catalog& catalog, Instant level);
   void judge_empty(EventNumber event);
   [[nodiscard]] bool owes_verdict() const;
   void try_exports(const Catalog& catalog);
@@ -90,6 +91,7 @@ class EventStore {
   Outcome<> sync();
   Result<> save(const Ledger& all);
   void forget_stale_trials();
+  void forget_trial(EventNumber event);
   void publish();
 
   const Config config_;
@@ -101,6 +103,9 @@ class EventStore {
   std::optional<standby::Etcd> etcd_;
   Events events_;
   Ledger saved_;
+  MissedEnds missed_ends_{config_.data};
+  bool owes_ends_ = false;             // The archive lacked one of those when it was last read.
+  EventNumber read_for_ = 0;           // The last event that was closed by then.
   Ledger shared_;                      // As etcd last had it.
   std::optional<EventNumber> opened_;  // These two wait for the archive to be read.
   std::vector<std::pair<EventNumber, Closing>> finishing_;
@@ -108,7 +113,8 @@ class EventStore {
   std::map<EventNumber, Instant> asked_;  // Events whose End is not answered yet, and since when.
   std::set<EventNumber> held_;  // Closed ones of which no partner is known to have more than this disk.
   std::map<EventNumber, ExportTrial> trials_;
-  std::map<EventNumber, EventId> tried_;  // The recording that each verdict is about.
+  // The recording that each verdict is about, and whether a replaced stream key was known of.
+  std::map<EventNumber, std::pair<EventId, bool>> tried_;
   // Of events without a recording: what partners show from then on is all that they have.
   std::map<EventNumber, Instant> unpublished_since_;
   EventNumber entered_ = 0;                        // By this process, last.

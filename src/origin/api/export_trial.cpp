@@ -2,8 +2,8 @@
 
 #include <sys/resource.h>
 
-#include "origin/archive/spooled_event.h"
 #include "origin/export/recording.h"
+#include "origin/export/recording_name.h"
 
 namespace mixcast::api {
 namespace {
@@ -12,11 +12,12 @@ constexpr int kNiceness = 10;  // The next event may be on air.
 constexpr int kPausePerRead = 10;
 
 // Retention goes by age, so it has taken all that is older than a pruned segment.
-bool has_retention_reached(const Path& data, std::uint32_t ordinal) {
+bool has_retention_reached(const Path& data, std::uint32_t recording) {
   const auto catalog = read_catalog(data);
-  const auto spooled = read_spooled_span(data, std::to_string(ordinal));
-  if (!catalog || !spooled) return false;
-  const std::optional<EventSpan>& span = *spooled;
+  const auto name = RecordingName::read(data, std::to_string(recording));
+  if (!catalog || !name) return false;
+  const std::optional<EventSpan>& span = name->span();
+  const std::uint32_t ordinal = name->ordinal();
   const auto is_pruned = [&](SegmentId number) { return number != 0 && catalog->notes().is_pruned(number); };
   const auto shows_it = [&](const StoredRun& run) {
     if (span)
@@ -54,6 +55,12 @@ std::optional<ExportTrial::Holes> ExportTrial::poll(const Catalog& catalog) {
   if (reading_.valid() && reading_.wait_for(begins ? 100ms : 0ms) == std::future_status::ready)
     last_ = reading_.get();
   return last_ ? std::optional{last_->holes} : std::nullopt;
+}
+
+bool ExportTrial::is_fresh() const {
+  if (is_due(notes_)) return false;
+  const auto notes = read_notes(data_);
+  return notes && notes->of_terms == notes_.of_terms;
 }
 
 bool ExportTrial::is_due(const Notes& notes) const {

@@ -18,7 +18,9 @@ class ExportTrial {
 
   // Call it until it returns no holes, since a partner may settle them. Nothing while the first read lasts.
   [[nodiscard]] std::optional<Holes> poll(const Catalog& catalog);
-  [[nodiscard]] bool has_verdict() const { return last_.has_value(); }
+  // Whether the last verdict is young enough to answer another End. That of a long event lasts longer, so
+  // that a caller who comes back for it gets it.
+  [[nodiscard]] bool is_fresh() const;
 
  private:
   struct Verdict {

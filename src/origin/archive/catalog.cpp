@@ -22,6 +22,15 @@ bool takes_back(const StoredRun& run, const Catalog::Entry& event) {
          (run.previous < last && run.began <= std::min(*time, event.last_born + kLongestBreak));
 }
 
+// Two of the API's events are one recording only where a run has taken back the end of an input. An equal
+// ordinal does not show that, since servers that are apart count alike.
+bool is_of_another_event(const StoredRun& run, const Catalog::Entry& event) {
+  const EventNumber number = number_of(run.id.event);
+  if (number == 0 || number == event.number) return false;
+  if (run.id.event.ordinal != event.id.ordinal || run.is_moved) return true;
+  return event.number != 0 && run.joint != Joint::kExact && run.id.event != with_number(event.id, number);
+}
+
 // Where pruned segments are here all the same, as in a backup that is added to now and then, the recording
 // begins with them, and what follows them is owed.
 void narrow_floors(Numbers& pruned, std::span<const StoredRun> runs) {
@@ -74,6 +83,9 @@ Catalog::Catalog(StoredRuns runs, Notes notes, const std::set<RunNote>& run_note
       times_(notes_.times_of_ends()) {
   narrow_floors(notes_.pruned, runs_);
   add_noted(run_notes);
+  for (const RunNote& note : run_notes) {
+    if (note.moved_from != 0) move(note);
+  }
   std::multimap<EventTime, StoredRun*> by_time;
   for (StoredRun& run : runs_) {
     if (run.follows_end()) ends_.insert(run.previous);
@@ -83,16 +95,19 @@ Catalog::Catalog(StoredRuns runs, Notes notes, const std::set<RunNote>& run_note
     by_time.emplace(run.began, &run);
   }
   const auto ends = find_ends();
-  std::map<SegmentId, std::size_t> events_of_runs;
+  std::map<std::pair<SegmentId, EventNumber>, std::size_t> events_of_runs;
   for (StoredRun* run : std::views::values(by_time)) {
-    if (const auto known = events_of_runs.find(run->id.first); known != events_of_runs.end()) {
+    const std::pair part{run->id.first, number_of(run->id.event)};
+    if (const auto known = events_of_runs.find(part); known != events_of_runs.end()) {
       run->event = known->second;
     } else {
       if (!continues_event(*run, silence)) begin_event(*run);
       run->event = events_.size() - 1;
     }
-    if (run->id.first != 0) events_of_runs.emplace(run->id.first, run->event);
+    if (run->id.first != 0) events_of_runs.emplace(part, run->event);
     Entry& event = events_[run->event];
+    if (!run->is_moved && run->id.event.ordinal != 0 && std::exchange(event.is_moved, false))
+      event.id = run->id.event;
     event.last_born = std::max(event.last_born, run->last_born);
     event.highest = std::max({event.highest, run->first, run->last});
     event.number = std::max(event.number, number_of(run->id.event));
@@ -140,12 +155,18 @@ bool Catalog::ended_between(EventTime from, EventTime to) const {
   return time != times_.end() && *time < to;
 }
 
+std::optional<EventTime> Catalog::opened_after(EventTime time) const {
+  const auto note = notes_.of_terms.lower_bound({NoteKind::kOpened, time.time_since_epoch() / 1ms});
+  if (note == notes_.of_terms.end() || note->kind != NoteKind::kOpened ||
+      note->number >= Duration::max() / 1ms)
+    return std::nullopt;
+  return EventTime{note->number * 1ms};
+}
+
 bool Catalog::reopened_between(EventTime from, EventTime to) const {
   const auto ended = times_.lower_bound(from);
-  if (ended == times_.end()) return false;
-  const auto note = notes_.of_terms.lower_bound({NoteKind::kOpened, ended->time_since_epoch() / 1ms});
-  return note != notes_.of_terms.end() && note->kind == NoteKind::kOpened &&
-         note->number <= to.time_since_epoch() / 1ms;
+  const auto opened = ended != times_.end() ? opened_after(*ended) : std::nullopt;
+  return opened && *opened <= to;
 }
 
 bool Catalog::overruns(SegmentId number, EventTime born) const {
@@ -157,7 +178,9 @@ bool Catalog::overruns(SegmentId number, EventTime born) const {
 
 void Catalog::add_noted(const std::set<RunNote>& run_notes) {
   std::map<SegmentId, RunNote> noted;
-  for (const RunNote& note : run_notes) noted.emplace(note.run.first, note);
+  for (const RunNote& note : run_notes) {
+    if (note.moved_from == 0) noted.emplace(note.run.first, note);
+  }
   // The records of formats 1 to 3 name no run, so the converter's notes do.
   for (StoredRun& run : runs_) {
     const auto above = noted.upper_bound(run.first);
@@ -167,6 +190,26 @@ void Catalog::add_noted(const std::set<RunNote>& run_notes) {
   std::erase_if(noted, [&](const auto& each) { return holder_of(each.first) != nullptr; });
   for (const auto& [first, note] : noted) runs_.push_back({note.run, first, -1, note.began, note.began});
   std::ranges::sort(runs_, {}, &StoredRun::first);
+}
+
+void Catalog::move(const RunNote& note) {
+  const SegmentId from = note.moved_from;
+  auto part = std::ranges::lower_bound(runs_, from, {}, &StoredRun::first);
+  if (part == runs_.end() || part->first != from) {
+    StoredRun rest{note.run, from, -1, note.began, note.began};
+    if (holder_of(from) != nullptr) {
+      if (part[-1].id.first != note.run.first) return;
+      rest.last = std::exchange(part[-1].last, from - 1);
+      rest.last_born = std::exchange(part[-1].last_born, note.born_before);
+      rest.previous = from - 1;
+    }
+    part = runs_.insert(part, rest);
+  }
+  for (StoredRun& run : std::ranges::subrange(part, runs_.end())) {
+    if (run.id.first != note.run.first || number_of(run.id.event) > number_of(note.run.event)) continue;
+    run.id.event = note.run.event;
+    run.is_moved = true;
+  }
 }
 
 // Each end, under the run that it ends.
@@ -193,9 +236,7 @@ std::multimap<const StoredRun*, Catalog::End> Catalog::find_ends() const {
 bool Catalog::continues_event(const StoredRun& run, const Silence& silence) {
   if (events_.empty()) return false;
   Entry& event = events_.back();
-  // Two of the API's events share an ordinal only where a run has taken back the end of an input.
-  const EventNumber number = number_of(run.id.event);
-  if (number != 0 && number != event.number && run.id.event.ordinal != event.id.ordinal) return false;
+  if (is_of_another_event(run, event)) return false;
   if (!event.end) {
     // A long gap inside one id is a loss. Another id alone splits nothing, since a blind server draws one.
     return (run.id.event.ordinal != 0 &&
@@ -203,7 +244,10 @@ bool Catalog::continues_event(const StoredRun& run, const Silence& silence) {
            run.began - event.last_born <= kLongestBreak || (silence && !silence(event.last_born, run.began));
   }
   if (run.first <= event.end->last) return run.began <= event.end->time.value_or(event.last_born);
-  if (!takes_back(run, event)) return false;
+  // Servers that were apart may each have stored a part of one event, and its end.
+  if (!takes_back(run, event))
+    return event.number != 0 && number_of(run.id.event) == event.number && !run.follows_end() &&
+           run.began <= event.end->time && (run.is_moved || run.last_born - kDatingDoubt <= event.end->time);
   times_.erase(*event.end->time);
   event.end.reset();
   return true;
@@ -220,7 +264,7 @@ void Catalog::begin_event(const StoredRun& run) {
                    return before.highest < last && last < run.first && run_towards(last) == nullptr;
                  });
   }
-  events_.push_back({id, run.began, run.last_born});
+  events_.push_back({.id = id, .began = run.began, .last_born = run.last_born, .is_moved = run.is_moved});
 }
 
 // An end that an earlier version stored has its time in a note of its own.
@@ -229,7 +273,12 @@ void Catalog::end_event(const StoredRun& run, End end) {
       end.last < run.last ? run.began : std::max(run.began, run.last_born - kLongestRelief));
   if (!end.time && time != times_.end()) end.time = *time;
   std::optional<End>& known = events_[run.event].end;
-  if (!known || known->last < end.last) known = end;
+  // The End of an event without video names the highest segment, which may have overrun an earlier End.
+  const auto is_of_later_event = [&](const End& late, const End& early) {
+    return late.time && early.time && reopened_between(*early.time, *late.time);
+  };
+  if (!known || is_of_later_event(*known, end) || (known->last < end.last && !is_of_later_event(end, *known)))
+    known = end;
 }
 
 }  // namespace mixcast

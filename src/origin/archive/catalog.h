@@ -17,15 +17,18 @@ inline constexpr Duration kLongestKept = 2min;
 inline constexpr Duration kDatingDoubt = 1s;
 
 // Each record names its run and event. An empty file ORDINAL-ID-FIRST-TERM-BIRTH.run says the same, and
-// outlasts the records.
+// outlasts the records. With -FROM-BIRTH.moved in place of .run, it gives the rest of that run to a later
+// event than its records name (missed_ends.h).
 struct RunNote {
   RunId run;
   EventTime began;  // In whole milliseconds.
+  SegmentId moved_from = 0;
+  EventTime born_before;  // The birth of the segment before that one.
 
   auto operator<=>(const RunNote&) const = default;
 };
 
-// Once the run's first segment is durable. It is not synced, so that a failover does not wait for it.
+// Once the run's first segment is durable. Only a move is synced, so that a failover does not wait.
 Result<> write_run_note(const Path& folder, const RunNote& note);
 Result<std::set<RunNote>> read_run_notes(const Path& folder);
 
@@ -41,6 +44,7 @@ struct StoredRun {
   Joint joint = Joint::kUnsaid;
   Witness known;
   std::size_t event = 0;  // Its place in Catalog::events().
+  bool is_moved = false;  // Its event is as a note says.
 
   [[nodiscard]] bool is_gone() const { return last < first; }
   [[nodiscard]] bool follows_end() const;
@@ -66,12 +70,13 @@ class Catalog {
   };
 
   struct Entry {
-    EventId id;  // That of its first run.
+    EventId id;  // That of its first run, where moved ones come last.
     EventTime began;
     EventTime last_born;
     SegmentId highest = 0;
     std::optional<End> end;
     EventNumber number = 0;  // The highest that its runs name.
+    bool is_moved = false;   // All of them are.
   };
 
   // Whether no server has read input for kLongestBreak, somewhere between those two births.
@@ -99,6 +104,8 @@ class Catalog {
   // Whether an end or a break follows a segment from `first` to `last`.
   [[nodiscard]] bool has_border(SegmentId first, SegmentId last) const;
   [[nodiscard]] bool ended_between(EventTime from, EventTime to) const;
+  // When a server next entered an event.
+  [[nodiscard]] std::optional<EventTime> opened_after(EventTime time) const;
   // Whether an End after `from` has been followed by the next event's opening, no later than `to`.
   [[nodiscard]] bool reopened_between(EventTime from, EventTime to) const;
   // Whether that stored segment is of an origin that was out of touch when its event was ended, and went on.
@@ -109,6 +116,7 @@ class Catalog {
 
  private:
   void add_noted(const std::set<RunNote>& run_notes);
+  void move(const RunNote& note);
   [[nodiscard]] std::multimap<const StoredRun*, End> find_ends() const;
   [[nodiscard]] bool continues_event(const StoredRun& run, const Silence& silence);
   void begin_event(const StoredRun& run);

@@ -6,6 +6,7 @@
 
 #include "media/skew.h"
 #include "origin/archive/catalog.h"
+#include "origin/archive/disk.h"
 #include "origin/archive/kept/files.h"
 
 namespace mixcast {
@@ -13,18 +14,26 @@ namespace {
 
 std::string name_of(const RunNote& note) {
   const auto& [first, term, event] = note.run;
-  return fmt::format("{}-{:016x}-{:015}-{}-{}.run", event.ordinal, event.random, first, term,
-                     note.began.time_since_epoch() / 1ms);
+  const std::string name = fmt::format("{}-{:016x}-{:015}-{}-{}", event.ordinal, event.random, first, term,
+                                       note.began.time_since_epoch() / 1ms);
+  if (note.moved_from == 0) return name + ".run";
+  return fmt::format("{}-{:015}-{}.moved", name, note.moved_from, note.born_before.time_since_epoch() / 1ms);
 }
 
-std::optional<RunNote> parse_name(std::string name) {
+std::optional<RunNote> parse_name(const Path& file) {
+  const bool is_move = file.extension() == ".moved";
+  if (!is_move && file.extension() != ".run") return std::nullopt;
+  std::string name = file.stem();
   std::ranges::replace(name, '-', ' ');
   std::istringstream fields{name};
   RunId run;
   std::int64_t ms = 0;
   fields >> run.event.ordinal >> std::hex >> run.event.random >> std::dec >> run.first >> run.term >> ms;
-  if (!fields || (run.first | ms) >> 48 != 0) return std::nullopt;
-  return RunNote{run, EventTime{ms * 1ms}};
+  SegmentId from = 0;
+  std::int64_t before_ms = 0;
+  if (is_move) fields >> from >> before_ms;
+  if (!fields || (run.first | ms | from | before_ms) >> 48 != 0) return std::nullopt;
+  return RunNote{run, EventTime{ms * 1ms}, from, EventTime{before_ms * 1ms}};
 }
 
 Result<StoredRuns> read_runs(const Path& folder) {
@@ -70,6 +79,7 @@ std::uint32_t highest_ordinal(const Catalog& catalog) {
 std::optional<EventId> event_continued_by(const Catalog& catalog, const Segment& first) {
   const StoredRun& run = *catalog.run_below(first.id);
   const Catalog::Entry& event = catalog.events()[run.event];
+  if (event.is_moved) return std::nullopt;  // Its ordinal may be an earlier event's too.
   if (std::ranges::count(catalog.runs(), run.event, &StoredRun::event) > 1)
     return with_number(event.id, event.number);
 
@@ -95,7 +105,8 @@ std::optional<EventId> event_taken_over_by(const Catalog& catalog, const Segment
   const auto is_of_term = [&](const StoredRun& each) { return each.id.term == first.run.term; };
   if (run.event == 0 || std::ranges::any_of(catalog.runs(), is_of_term)) return std::nullopt;
   const Catalog::Entry& last = catalog.events()[run.event - 1];
-  const bool is_it = last.number == number && !last.end && first.born - last.last_born <= kMostClockError;
+  const bool is_it =
+      last.number == number && !last.end && !last.is_moved && first.born - last.last_born <= kMostClockError;
   return is_it ? std::optional{with_number(last.id, number)} : std::nullopt;
 }
 
@@ -123,7 +134,9 @@ EventId choose_from(const Catalog& catalog, const Segment& first, const Occasion
 
 Result<> write_run_note(const Path& folder, const RunNote& note) {
   const Path path = folder / name_of(note);
-  if (Fd{::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644)}) return {};
+  if (Fd{::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644)} &&
+      (note.moved_from == 0 || Disk{}.sync_entry(path)))
+    return {};
   return fail_errno("cannot write {}", path.string());
 }
 
@@ -131,8 +144,7 @@ Result<std::set<RunNote>> read_run_notes(const Path& folder) {
   std::set<RunNote> notes;
   std::error_code error;
   for (std::filesystem::directory_iterator entry{folder, error}, end; entry != end; entry.increment(error)) {
-    if (entry->path().extension() != ".run") continue;
-    if (const auto note = parse_name(entry->path().stem())) notes.insert(*note);
+    if (const auto note = parse_name(entry->path())) notes.insert(*note);
   }
   if (error) return fail("cannot read {}: {}", folder.string(), error.message());
   return notes;

@@ -66,7 +66,10 @@ void Ledger::learn_from(const Catalog& catalog) {
   for (const Catalog::Entry& each : catalog.events()) add(each.number, {});
   for (const auto known = events_; const EventNumber event : std::views::keys(known)) {
     const Catalog::Entry* video = find_recording(event, catalog);
-    if (video != nullptr && catalog.holds_end_of(*video)) close(event, catalog);
+    if (video == nullptr || !catalog.holds_end_of(*video)) continue;
+    // The end of a moved run may have been meant for the event that its server took it for.
+    const StoredRun* last = catalog.run_below(video->end->last);
+    if (last == nullptr || !last->is_moved || known.at(event).ordered) close(event, catalog);
   }
 }
 
@@ -93,7 +96,24 @@ void Ledger::close(EventNumber event, const Catalog& catalog, EventId newest) {
   EventId recording = video != nullptr ? video->id : EventId{(*this)[event].inherited};
   const bool is_its = number_of(newest) == event || newest.ordinal == recording.ordinal;
   if (is_its && (video == nullptr || (!video->end && newest.ordinal > recording.ordinal))) recording = newest;
-  add(event, {.recording = recording});
+  const bool is_taken = has_namesake(event, recording);
+  add(event, {.recording = is_taken ? EventId{} : recording, .spooled = is_taken});
+}
+
+bool Ledger::has_namesake(EventNumber event, EventId recording) const {
+  return number_of(recording) != 0 && std::ranges::any_of(events_, [&](const auto& each) {
+           const EventId other = each.second.recording.value_or(EventId{});
+           return each.first != event && other.ordinal == recording.ordinal && number_of(other) != 0 &&
+                  with_number(other, number_of(recording)) != recording;
+         });
+}
+
+const Catalog::Entry* Ledger::find_video(EventNumber event, const Catalog& catalog) const {
+  const EventTime ended = (*this)[event].ordered.value_or(EventTime::max());
+  for (const Catalog::Entry& each : std::views::reverse(catalog.events())) {
+    if (each.number == event && each.began <= ended) return &each;
+  }
+  return nullptr;
 }
 
 // Of an event in several parts it is the one with the end, or else the last.
@@ -123,7 +143,7 @@ EventNumber Ledger::last_ordered() const {
 EventId Ledger::recording_of(EventNumber event) const {
   const Entry entry = (*this)[event];
   const EventId published = entry.recording.value_or(EventId{});
-  if (published.ordinal != 0 || !entry.spooled) return published;
+  if (published.ordinal != 0 ? !has_namesake(event, published) : !entry.spooled) return published;
   return with_number({kSpooledBase + static_cast<std::uint32_t>(event)}, event);
 }
 

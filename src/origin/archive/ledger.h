@@ -47,9 +47,11 @@ class Ledger {
   [[nodiscard]] EventNumber newest() const { return events_.empty() ? 0 : events_.rbegin()->first; }
   [[nodiscard]] EventNumber last_ordered() const;
   [[nodiscard]] bool is_closed(EventNumber event) const { return (*this)[event].recording.has_value(); }
-  // What an export knows it by. An event that was only spooled has kSpooledBase plus its number for an
-  // ordinal.
+  // What an export knows it by. An event without an ordinal of its own has kSpooledBase plus its number for
+  // one.
   [[nodiscard]] EventId recording_of(EventNumber event) const;
+  // The last video that names the event, and began before its End. It may return null.
+  [[nodiscard]] const Catalog::Entry* find_video(EventNumber event, const Catalog& catalog) const;
   [[nodiscard]] bool is_over(EventNumber event) const;
   // The event of input that was opened then. It is a new one if all had been ended.
   [[nodiscard]] EventNumber running_at(EventTime time) const;
@@ -58,6 +60,8 @@ class Ledger {
   bool operator==(const Ledger&) const = default;
 
  private:
+  // Whether another event's recording is other video with that ordinal.
+  [[nodiscard]] bool has_namesake(EventNumber event, EventId recording) const;
   [[nodiscard]] const Catalog::Entry* find_recording(EventNumber event, const Catalog& catalog) const;
 
   std::map<EventNumber, Entry> events_;

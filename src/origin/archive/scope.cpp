@@ -1,7 +1,5 @@
 #include "origin/archive/scope.h"
 
-#include "origin/archive/catalog.h"
-
 namespace mixcast {
 namespace {
 
@@ -29,14 +27,31 @@ std::set<std::size_t> clean_cuts(std::span<const ChunkSummary> chunks) {
   return cuts;
 }
 
+// The chunks of an event with a moved run name several ordinals. One that is wanted brings in the others.
+void add_moved(std::set<std::size_t>& wanted, std::span<const ChunkSummary> chunks, const RunNote& move) {
+  std::set<std::size_t> of_event;
+  for (std::size_t i = 0; i < chunks.size(); ++i) {
+    const RunId& run = chunks[i].head.run;
+    if (number_of(run.event) == number_of(move.run.event) ||
+        (run.first == move.run.first && chunks[i].last >= move.moved_from))
+      of_event.insert(i);
+  }
+  if (std::ranges::any_of(of_event, [&](std::size_t i) { return wanted.contains(i); }))
+    wanted.merge(of_event);
+}
+
 }  // namespace
 
-Scope scope_of(std::span<const ChunkSummary> chunks, const std::string& event) {
+Scope scope_of(std::span<const ChunkSummary> chunks, const std::string& event,
+               const std::set<RunNote>& run_notes) {
   std::set<std::size_t> wanted;
   for (std::size_t i = 0; i < chunks.size(); ++i) {
     const std::uint32_t ordinal = chunks[i].head.run.event.ordinal;
     if (event == "last" ? i + 1 == chunks.size() : ordinal != 0 && event == std::to_string(ordinal))
       wanted.insert(i);
+  }
+  for (const RunNote& note : run_notes) {
+    if (note.moved_from != 0) add_moved(wanted, chunks, note);
   }
   Scope scope;
   if (wanted.empty()) return scope;

@@ -1,16 +1,8 @@
 #include "origin/archive/spooled_event.h"
 
-#include <charconv>
-
 #include "origin/archive/kept/files.h"
 
 namespace mixcast {
-namespace {
-
-// A server that passes into an event with its input open has dropped the last one's encoder by then.
-constexpr Duration kDrained = 3s;
-
-}  // namespace
 
 std::optional<EventSpan> span_of(EventNumber event, const Ledger& ledger, const Catalog& catalog) {
   const auto end = ledger[event].ordered;
@@ -23,16 +15,6 @@ std::optional<EventSpan> span_of(EventNumber event, const Ledger& ledger, const 
     if (each.began <= *end) span.after = std::max(span.after, each.last_born);
   }
   return span;
-}
-
-Result<std::optional<EventSpan>> read_spooled_span(const Path& data, const std::string& name) {
-  EventNumber number = 0;
-  std::from_chars(name.data(), name.data() + name.size(), number);
-  if (number <= Ledger::kSpooledBase || name != std::to_string(number)) return std::nullopt;
-  return read_ledger(data).and_then([&](const Ledger& ledger) {
-    return read_catalog(data).map(
-        [&](const Catalog& catalog) { return span_of(number - Ledger::kSpooledBase, ledger, catalog); });
-  });
 }
 
 Result<bool> has_spooled_input(const Path& data, const EventSpan& span, const Catalog& catalog) {

@@ -6,6 +6,9 @@
 // by the times in the ledger.
 namespace mixcast {
 
+// A server that passes into an event with its input open has dropped the last one's encoder by then.
+inline constexpr Duration kDrained = 3s;
+
 struct EventSpan {
   EventTime after;  // All that came before the event.
   EventTime end;
@@ -16,8 +19,6 @@ struct EventSpan {
 // Nothing unless the organizer has ended it.
 [[nodiscard]] std::optional<EventSpan> span_of(EventNumber event, const Ledger& ledger,
                                                const Catalog& catalog);
-// The same for a name from Ledger::recording_of(), and nothing for any other.
-Result<std::optional<EventSpan>> read_spooled_span(const Path& data, const std::string& name);
 
 // Input that has only run on from the event before does not count.
 Result<bool> has_spooled_input(const Path& data, const EventSpan& span, const Catalog& catalog);

@@ -91,6 +91,7 @@ class Lister {
     Event& event = events_.back();
     event.id = catalog_.events()[index].id;
     event.number = event.id.ordinal;
+    event.api_id = catalog_.events()[index].number;
     event.first_slot = event.last_slot = slot_of(index);
     event.has_end = catalog_.events()[index].end.has_value();
 
@@ -118,10 +119,10 @@ class Lister {
         first == events_.end()
             ? (catalog_.events().empty() ? catalog_.notes().ends.size() : catalog_.events().back().id.ordinal)
             : first->number - 1;
-    std::set<EventId> named;
+    std::set<std::string> named;
     for (std::size_t kept = 0; Event & event : events_) {
       // A server that has missed an End goes on under that event's id.
-      const bool has_own = event.published() && named.insert(event.id).second;
+      const bool has_own = event.published() && named.insert(own_name_of(event)).second;
       kept = has_own ? 0 : kept + 1;
       before = std::max(before, event.number);
       event.name = has_own ? own_name_of(event) : fmt::format("{}.{}", before, kept);

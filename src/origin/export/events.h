@@ -29,6 +29,7 @@ struct Event {
   // two with the same.
   std::string name;
   EventId id;
+  EventNumber api_id = 0;
   std::vector<Keyframe> keyframes;  // At least one. It begins with the first.
   std::size_t edge = 0;  // Its first clip, which lies before that keyframe if the true one is lost.
   Place end;

@@ -1,6 +1,6 @@
 #include "origin/export/ledger_words.h"
 
-#include "origin/archive/ledger.h"
+#include "origin/archive/missed_ends.h"
 
 namespace mixcast {
 
@@ -22,6 +22,16 @@ std::set<std::string> name_old_keys(const Path& folder, std::span<const Clip> pl
                     event));
   }
   return named;
+}
+
+std::set<std::string> name_missed_end(const Path& folder, SegmentId segment, const Catalog& catalog) {
+  const auto ledger = read_ledger(folder);
+  if (!ledger) return {ledger.error()};
+  const StoredRun& run = *catalog.run_below(segment);
+  if (run.id.term == 0 || !lacks_ordered_end(catalog.events()[run.event], *ledger, catalog)) return {};
+  return {
+      "its server had missed the End, so this may lack video or have the next event's; run both servers "
+      "until they have caught up"};
 }
 
 std::vector<std::string> name_other_parts(SegmentId segment, const Catalog& catalog) {

@@ -4,8 +4,8 @@
 #include "origin/archive/kept/redundancy.h"
 #include "origin/archive/old_formats.h"
 #include "origin/archive/retention.h"
-#include "origin/archive/spooled_event.h"
 #include "origin/export/ledger_words.h"
+#include "origin/export/recording_name.h"
 #include "origin/export/spare_losses.h"
 
 namespace mixcast {
@@ -139,12 +139,9 @@ Result<Recording> Recording::open(const Path& folder, const Excerpt& excerpt, co
   const auto chunks =
       by_numbers || !excerpt.event.empty() ? summarize_archive(folder) : std::vector<ChunkSummary>{};
   if (!chunks) return fail("{}", chunks.error());
-  const auto spooled = read_spooled_span(folder, excerpt.event);
-  if (!spooled) return fail("{}", spooled.error());
-  const std::optional<EventSpan>& span = *spooled;
-  const Scope scope = by_numbers ? Scope{excerpt.segments}
-                      : span     ? scope_between(*chunks, span->after, span->end)
-                                 : scope_of(*chunks, excerpt.event);
+  const auto sought = RecordingName::read(folder, excerpt.event);
+  if (!sought) return fail("{}", sought.error());
+  const Scope scope = by_numbers ? Scope{excerpt.segments} : sought->scope(*chunks);
 
   Editor editor;
   // Before the segments too: kept input is removed only once it is among them.
@@ -163,10 +160,10 @@ Result<Recording> Recording::open(const Path& folder, const Excerpt& excerpt, co
   recording.events_ = list_events(list, catalog);
   Catalog asked = catalog;
   if (excerpt.is_by_clock()) asked.include_overruns();
+  const auto name = sought->among(recording.events_);
+  if (!name) return fail("{}", name.error());
   Excerpt named = excerpt;
-  for (const Event& event : recording.events_) {
-    if (span && !event.published() && span->contains(event.began())) named.event = event.name;
-  }
+  named.event = *name;
   const auto range = named.find_in(list_events(list, asked), list);
   if (!range) return fail("{}", range.error());
 
@@ -290,6 +287,8 @@ Result<> Recording::judge(const Excerpt& excerpt, const EditList& list, const Cl
   if (!clips_.empty()) holes_.merge(name_guesses(list, clips_, playlist_, catalog));
   if (!clips_.empty() && !excerpt.event.empty())
     std::ranges::copy(name_other_parts(clips_.front().segment, catalog), std::back_inserter(remarks_));
+  if (!clips_.empty() && !excerpt.event.empty())
+    holes_.merge(name_missed_end(folder_, clips_.front().segment, catalog));
   holes_.merge(name_old_keys(folder_, playlist_, catalog));
   holes_.merge(name_repeats(list, playlist_, catalog));
   holes_.merge(name_losses(spare_losses_, list, range, catalog));

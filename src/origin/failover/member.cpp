@@ -184,7 +184,11 @@ bool Member::knows_end_at(SegmentId last) const {
 void Member::note_terms(Instant now, std::optional<EventTime> clock) {
   if (const Record& record = registrar_.record(); record.ending == Ending::kStored)
     last_end_ = std::max(last_end_, record.published.number);
-  if (clock && serving_.head.ended != 0 && !copier_.shelf().inside_event() && !wants_end_ &&
+  // Video that has overrun an earlier event's end is no sign that this one is under way.
+  const EventNumber of_video = number_of(copier_.shelf().stored().event);
+  const bool is_under_way =
+      copier_.shelf().inside_event() && (of_video == 0 || of_video >= serving_.head.event);
+  if (clock && serving_.head.ended != 0 && !is_under_way && !wants_end_ &&
       std::exchange(noted_event_, serving_.head.event) != serving_.head.event)
     copier_.note_term({NoteKind::kOpened, clock->time_since_epoch() / 1ms});
   if (election_.may_stand()) seals_.prepare(election_.next_term());
