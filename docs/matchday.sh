@@ -4,7 +4,7 @@
 #   TOKEN=... matchday.sh API [STANDBY_API] < schedule
 #
 # Each line of the schedule has a video file and a title. For each match it prints the recording's number and the title.
-# It exits with 1 if a recording has holes.
+# It goes on if a recording has holes, FFmpeg fails or one of two servers is away, and then exits with 1.
 set -euo pipefail
 servers=("$@")
 
@@ -22,28 +22,37 @@ ask() {
 
 # reach METHOD PATH. One server passes an order on to the other, but only each can say that it has carried it out.
 reach() {
+  reached=()
   for server in "${servers[@]}"; do
-    event=$(ask "$server" "$1" "$2")
+    said=$(ask "$server" "$1" "$2") || { status=1; continue; }
+    event=$said reached+=("$server")
     if jq -er --arg at "$server/$2" '.holes // empty | "\($at): \(.)"' <<<"$event" >&2; then status=1; fi
   done
+  ((${#reached[@]}))
+}
+
+# ask_any METHOD PATH [JSON]
+ask_any() {
+  for server in "${servers[@]}"; do ask "$server" "$@" && return; done
+  return 1
 }
 
 while read -r video title || [[ $video ]]; do
   title=${title%$'\r'} video=${video%$'\r'}
   [[ $video ]] || continue
-  while id=$(ask "$1" GET status | jq '.event | if .state == "ended" then .id + 1 else .id end') || exit; ((id == 0)); do sleep 1; done
-  ask "$1" PATCH page "$(jq -n --arg title "$title" '{$title}')" >/dev/null
+  while id=$(ask_any GET status | jq '.event | if .state == "ended" then .id + 1 else .id end') || exit; ((id == 0)); do sleep 1; done
+  ask_any PATCH page "$(jq -n --arg title "$title" '{$title}')" >/dev/null
   reach PUT "events/$id"
 
   # A key for each match keeps the last match's crew off the air.
   key=$(od -An -N12 -tx1 /dev/urandom | tr -d ' ')
   outputs=
-  for server in "${servers[@]}"; do
+  for server in "${reached[@]}"; do
     ask "$server" PUT stream-key "{\"key\": \"$key\"}" >/dev/null
     rtmp=$(ask "$server" GET status | jq -r '.addresses[] | select(.label == "OBS server").text')
     outputs+="${outputs:+|}[f=flv:onfail=ignore]$rtmp/$key"
   done
-  ffmpeg -nostdin -v error -re -i "$video" -map 0 -c copy -tag:v 7 -tag:a 10 -f tee "$outputs"
+  ffmpeg -nostdin -v error -re -i "$video" -map 0 -c copy -tag:v 7 -tag:a 10 -f tee "$outputs" || status=1
 
   reach POST "events/$id/end"
   echo "$(jq .recording <<<"$event") $title"

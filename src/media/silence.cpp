@@ -13,8 +13,6 @@ namespace {
 
 using Syntax = ElementaryStream::Syntax;
 
-bool is_mpeg_audio(const ElementaryStream& track) { return track.type == 3 || track.type == 4; }
-
 // More channels take several Opus streams in each packet.
 bool is_one_opus_stream(const ElementaryStream& track) {
   return opus_layout(track) == 1 || opus_layout(track) == 2;
@@ -50,6 +48,8 @@ Bytes silent_aac_frame(ByteView header) {
   adts_set_num_blocks(frame.data(), 0);
   return frame;
 }
+
+bool is_mpeg_audio(const ElementaryStream& track) { return track.type == 3 || track.type == 4; }
 
 std::optional<Silence> silence_like(const ElementaryStream& track, ByteView unit) {
   if (track.syntax() == Syntax::kAdts && unit.size() >= ADTS_HEADER_SIZE) {

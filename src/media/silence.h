@@ -8,6 +8,8 @@ namespace mixcast {
 // In the format that this ADTS header states.
 [[nodiscard]] Bytes silent_aac_frame(ByteView header);
 
+[[nodiscard]] bool is_mpeg_audio(const ElementaryStream& track);
+
 struct Silence {
   Bytes frame;
   std::int64_t ticks = 0;

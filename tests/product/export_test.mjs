@@ -137,6 +137,34 @@ test("sound that the file's format cannot hold is encoded anew", () =>
     }
   }));
 
+// At least so long, and as long as its timestamps say when its frames are played back to back.
+async function assertSoundLasts(show, file, seconds) {
+  const times = await timesOf(show, file, "a");
+  const played = ((times.length - 1) * 1024) / 48000;
+  assert.ok(played >= seconds && Math.abs(played - (times.at(-1) - times[0])) < 0.1, `${played} s from ${times[0]} to ${times.at(-1)}`);
+}
+
+for (const [codec, change] of [["libmp3lame", "-ar 44100"], ["mp2", "-ac 2"], ["aac", "-ar 32000"]]) {
+  test(`${codec} that goes on with ${change} is encoded anew, and either part alone is copied`, () =>
+    Show.of(async (show) => {
+      await record(show, `-t 2 -c:a ${codec}`, `-t 2 -c:a ${codec} ${change}`);
+      assert.match(await exportTo(show, "all.mp4"), /^0 .*changes its sampling rate or channels/);
+      assert.equal(await soundOf(show, "all.mp4"), "aac,48000,2");
+      await assertSoundLasts(show, "all.mp4", 4);
+      assert.equal(await exportTo(show, "second.mp4", "--event", 2), "0 ");
+    }));
+}
+
+test("LATM behind a gap keeps its place if frames are played back to back, and a site names it as unplayable", () =>
+  Show.of(async (show) => {
+    await record(show, "-t 1 -mpegts_flags latm", "-t 3 -an", "-t 1 -mpegts_flags latm");
+    assert.match(await exportTo(show, "all.mp4"), /^0 /);
+    await assertSoundLasts(show, "all.mp4", 4.9);
+    const site = show.mixcast("archive", "export", "--data", show.data, "--site", "site");
+    assert.equal(await site.exited, 0);
+    assert.match(site.err, /the audio is AAC in LATM, so most browsers/);
+  }));
+
 // FFmpeg itself takes the error for the sound's end, and exits with 0.
 test("an export fails if FFmpeg cannot read all of the sound", () =>
   Show.of(async (show) => {

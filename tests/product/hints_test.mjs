@@ -33,19 +33,20 @@ test("the printed export command gives its own event after later ones", () =>
   }));
 
 // Runs two matches against an API whose Ends are answered by `answer`, which gets their count.
-async function runDay(show, answer) {
+async function runDay(show, answer, { firstClip = "clip.mp4", paths = [""] } = {}) {
   await show.makeClip("clip.mp4", 1);
   let ends = 0;
   const server = createServer((request, response) => {
     const status = { event: { id: 1, state: "open" }, addresses: [{ label: "OBS server", text: show.folder }] };
-    const [code, body] = request.url.endsWith("/end") ? answer(++ends) : [200, status];
+    const [code, body] = request.url === "/events/1/end" ? answer(++ends) : [200, status];
+    if (request.url.startsWith("/away")) return request.socket.destroy();
     if (!code) return request.socket.destroy();
     response.writeHead(code).end(`${JSON.stringify(body)}\n`);
   }).listen(0, "127.0.0.1").unref();
   await once(server, "listening");
   const script = fileURLToPath(new URL("../../docs/matchday.sh", import.meta.url));
-  const day = run(script, [`http://127.0.0.1:${server.address().port}`], { env: { ...process.env, TOKEN: "token" } });
-  day.child.stdin.end(["Semifinal", "Final"].map((title) => `${join(show.folder, "clip.mp4")} ${title}\n`).join(""));
+  const day = run(script, paths.map((path) => `http://127.0.0.1:${server.address().port}${path}`), { env: { ...process.env, TOKEN: "token" } });
+  day.child.stdin.end(`${join(show.folder, firstClip)} Semifinal\n${join(show.folder, "clip.mp4")} Final\n`);
   return day.catch((failure) => failure);
 }
 
@@ -67,3 +68,11 @@ test("matchday.sh goes on after a match with holes, and fails in the end", () =>
     assert.deepEqual([day.code, day.stdout], [1, "1 Semifinal\n2 Final\n"]);
     assert.match(day.stderr, /2 s are missing/);
   }));
+
+for (const [trouble, setting] of [["FFmpeg fails", { firstClip: "missing.mp4" }], ["the first server is away", { paths: ["/away", ""] }]]) {
+  test(`matchday.sh ends each match if ${trouble}, and fails in the end`, () =>
+    Show.of(async (show) => {
+      const day = await runDay(show, (ends) => [200, { state: "ended", recording: ends }], setting);
+      assert.deepEqual([day.code, day.stdout], [1, "1 Semifinal\n2 Final\n"]);
+    }));
+}

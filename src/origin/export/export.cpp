@@ -7,6 +7,7 @@
 #include <fstream>
 #include <sstream>
 
+#include "media/audio_frame.h"
 #include "media/opus_layout.h"
 #include "origin/export/draft_file.h"
 #include "origin/export/gap_filler.h"
@@ -79,12 +80,23 @@ struct ListedPacket {
 struct ScratchTrack {
   Fd file;
   TsWriter writer;
+  std::set<std::pair<int, bool>> mpeg_formats;  // The sampling rate, and whether it is mono.
+
+  void note_format(const Remux::Unit& unit) {
+    if (!is_mpeg_audio(unit.stream())) return;
+    const auto frames = whole_frames_in(unit.bytes);
+    if (!frames.empty()) mpeg_formats.emplace(frames.front().sample_rate, unit.bytes[3] >> 6 == 3);
+  }
 };
 using Layouts = std::map<int, ScratchTrack>;
 
+bool changes_format(const Track& track, const Layouts& layouts) {
+  return track.aac_formats.size() > 1 || layouts.begin()->second.mpeg_formats.size() > 1;
+}
+
 // Why the track cannot be copied into that file as it is.
 std::optional<std::string> why_encoded_anew(const Track& track, const Layouts& layouts, const Path& file) {
-  if (track.aac_formats.size() > 1 || layouts.size() > 1)
+  if (changes_format(track, layouts) || layouts.size() > 1)
     return "the sound changes its sampling rate or channels";
   const std::string codec = track.stream.codec();
   const bool mov = file.extension() == ".mov";
@@ -132,10 +144,12 @@ Words encode_anew(const Track& track, std::size_t output) {
   }
   const auto flag = [&](const char* name) { return fmt::format("-{}:{}", name, output); };
   Words words = aac_encoder(output, rate, channels);
+  // GapFiller has no silence for this codec, and a browser would play the sound behind a gap early.
+  const std::string fill = silence_like(track.stream, track.first_unit) ? "" : "aresample=async=1,";
   if (channels > 2)
     words.insert(words.end(), {flag("ac"), std::to_string(channels)});
   else  // Only ADTS headers are read, so there may be more.
-    words.insert(words.end(), {flag("filter"), "aformat=channel_layouts=stereo|5.1|7.1"});
+    words.insert(words.end(), {flag("filter"), fill + "aformat=channel_layouts=stereo|5.1|7.1"});
   return words;
 }
 
@@ -173,10 +187,11 @@ class Export {
     if (!layouts.contains(layout)) {
       auto file = scratch_file_beside(file_);
       if (!file) return fail("{}", file.error());
-      layouts.emplace(layout, ScratchTrack{std::move(*file), {remux_, {unit.track}}});
+      layouts.emplace(layout, ScratchTrack{std::move(*file), {remux_, {unit.track}}, {}});
     }
-    auto& [file, writer] = layouts.at(layout);
-    return write(file, writer.pack(unit));
+    ScratchTrack& part = layouts.at(layout);
+    part.note_format(unit);
+    return write(part.file, part.writer.pack(unit));
   }
 
   Result<> set_aside() {
@@ -225,6 +240,8 @@ class Export {
     for (std::size_t count = 1; const auto& [index, layouts] : aside_) {
       const Track& track = remux_.tracks()[index];
       const std::size_t input = std::exchange(count, count + layouts.size());
+      // FFmpeg 5 dates the first frame by the last sampling rate that it has seen while probing.
+      if (changes_format(track, layouts)) inputs.insert(inputs.end(), {"-analyzeduration", "100000"});
       for (const auto& [layout, part] : layouts)
         inputs.insert(inputs.end(), {"-f", "mpegts", "-i", "file:" + path_of(part.file)});
       if (layouts.size() == 1) outputs.insert(outputs.end(), {"-map", std::to_string(input)});
