@@ -10,6 +10,7 @@
 
 **What a review found.** The first pacer followed only the first program, and closed up a still of over 10 s. Each program now has a clock, and what FFmpeg leaves of a leap takes its time.
 
-**Still open.** Where timestamps begin again during a track's long pause, as in two joined files, FFmpeg still closes that pause up. The survey sees only the track's own step. Sending such a file as it is was not tried.
+**A pause across a join.** Where timestamps began again during the pause, FFmpeg still closed it up, since the survey saw only the track's own step. It now measures a pause by the other tracks too. A limit of 8 s failed: FFmpeg's muxer writes a track's last frames at the file's end, which halves the pause. So 4 s are enough.
+The cost: in such a file, a leap forward in all tracks stays in the timestamps, as in a live input.
 
 **Test.** `product.files_as_shown`.

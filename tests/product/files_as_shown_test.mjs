@@ -4,7 +4,7 @@ import { chmodSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 
-import { knownIssue, MIXCAST, Show } from "./harness.mjs";
+import { MIXCAST, Show } from "./harness.mjs";
 import { succeeds } from "./pair.mjs";
 
 const PICTURES = "-f lavfi -i testsrc2=s=128x72";
@@ -197,15 +197,29 @@ test("a file takes its time", { concurrency: true }, (t) => {
   ]);
 });
 
-test("sound that begins 12 s late in the second of two joined files keeps its place", () =>
-  Show.of(async (show) => {
-    const part = `${PICTURES} ${TONE} ${CODECS}`;
-    await joinParts(show, "ts", `${part} -t 4`, `${part} -t 13 -af aselect='gte(t,12.5)'`);
-    await send(show, "show.ts");
-    const [picture, sound] = await Promise.all(["v", "a"].map(async (track) => (await frames(show, "sent.ts", track)).at(-1).pts));
-    assert.ok(Math.abs(picture - sound) < 13 * 90_000);
-    await knownIssue(async () => assert.ok(Math.abs(picture - sound) < 9000, `${picture} and ${sound}`));
-  }));
+test("sound that pauses for 12 s across the join of two files keeps its place", { concurrency: true }, (t) => {
+  const keepsPlace = (first, second) => () =>
+    Show.of(async (show) => {
+      const part = `${PICTURES} ${TONE} ${CODECS}`;
+      await joinParts(show, "ts", `${part} ${first}`, `${part} ${second}`);
+      await send(show, "show.ts");
+      const beforeLastPicture = async (name) => {
+        const end = (await frames(show, name, "v")).at(-1).pts;
+        return (await frames(show, name, "a")).map(({ pts }) => end - pts);
+      };
+      const [one, two, sent] = await Promise.all(["0.ts", "1.ts", "sent.ts"].map(beforeLastPicture));
+      assert.equal(sent.length, one.length + two.length);
+      // FFprobe may give only the first frame of a PES packet a time.
+      assert.ok(Number.isFinite(two[0]) && two.every((ticks, index) => Number.isNaN(ticks) || Math.abs(ticks - sent[one.length + index]) < 9000), `${two} and ${sent}`);
+    });
+  return Promise.all([
+    t.test("if the second's begins late", keepsPlace("-t 4", "-t 13 -af aselect='gte(t,12.5)'")),
+    t.test("if the first's ends early", keepsPlace("-t 13 -af atrim=end=1", "-t 2")),
+    t.test("if both do so", keepsPlace("-t 7 -af atrim=end=1", "-t 7 -af aselect='gte(t,6)'")),
+    t.test("if its own timestamps go on evenly", keepsPlace("-t 12 -af atrim=end=6", "-t 7 -af aselect='gte(t,6)'")),
+    t.test("if the timestamps leap ahead", keepsPlace("-t 7 -af atrim=end=1", "-t 7 -af aselect='gte(t,6)' -output_ts_offset 1000")),
+  ]);
+});
 
 test("a change of codec in a program that is left out does no harm", () =>
   Show.of(async (show) => {

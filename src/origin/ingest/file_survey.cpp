@@ -158,6 +158,34 @@ struct Pitfalls {
   bool has_long_pause = false;
 };
 
+// Where timestamps begin again during a track's pause, only the other tracks show how long that was.
+class PauseFinder {
+ public:
+  // Whether that unit may end a pause that FFmpeg would close up.
+  bool add(int pid, std::int64_t dts) {
+    // Under half of FFmpeg's 10 s, since a muxer may keep a track's last frames until its file ends.
+    constexpr std::int64_t kSuspectPause = 4 * kTsTicksPerSecond;
+    AccessUnit unit{.pid = pid, .dts = dts};
+    timeline_.place(unit, true);
+    times_[pid] = unit.time;
+    first_times_.try_emplace(pid, unit.time);
+    Times& before = times_at_last_unit_.try_emplace(pid, times_).first->second;
+    before.insert(first_times_.begin(), first_times_.end());
+    const bool has_paused = std::ranges::any_of(
+        before, [&](const auto& each) { return times_[each.first] - each.second > kSuspectPause; });
+    before = times_;
+    return has_paused;
+  }
+
+ private:
+  using Times = std::map<int, std::int64_t>;  // By PID.
+
+  StreamTimeline timeline_;
+  Times times_;
+  Times first_times_;
+  std::map<int, Times> times_at_last_unit_;  // Of each PID.
+};
+
 Pitfalls find_pitfalls(const std::string& path, const std::vector<int>& programs) {
   const auto airs = [&](const ProgramMap& each) {
     return programs.empty() || std::ranges::count(programs, each.number) > 0;
@@ -165,20 +193,14 @@ Pitfalls find_pitfalls(const std::string& path, const std::vector<int>& programs
   ProgramTables tables;
   std::map<int, std::string> codecs;  // By PID.
   Pitfalls found;
-  StreamTimeline timeline;
-  std::map<int, std::int64_t> times;  // By PID.
+  PauseFinder pauses;
   std::uint64_t count = 0;
   // Whoever plays the file names a read error.
   std::ignore = for_each_packet(Fd{::open(path.c_str(), O_RDONLY | O_CLOEXEC)}, [&](const TsPacket& packet) {
     ++count;
     const ElementaryStream* stamped = packet.dts() ? tables.find(packet.pid()) : nullptr;
-    if (stamped != nullptr && stamped->kind() != ElementaryStream::Kind::kOther) {
-      AccessUnit unit{.pid = packet.pid(), .dts = packet.dts().value_or(0)};
-      timeline.place(unit, true);
-      const std::int64_t before =
-          std::exchange(times.try_emplace(unit.pid, unit.time).first->second, unit.time);
-      found.has_long_pause |= !unit.jumps && unit.time - before > StreamTimeline::kMostStepAhead;
-    }
+    if (stamped != nullptr && stamped->kind() != ElementaryStream::Kind::kOther)
+      found.has_long_pause |= pauses.add(packet.pid(), packet.dts().value_or(0));
     if (found.codec_change || !tables.observe(packet)) return;
     for (const ElementaryStream& track : tables.programs() | std::views::filter(airs) |
                                              std::views::transform(&ProgramMap::streams) | std::views::join) {
