@@ -8,6 +8,7 @@
 #include "origin/ingest/keyframe_aligner.h"
 #include "origin/ingest/program_chooser.h"
 #include "tests/support/coded_ladder.h"
+#include "tests/support/known_issue.h"
 #include "tests/support/packets.h"
 
 namespace mixcast::ingest {
@@ -171,6 +172,18 @@ TEST_F(Merging, TheRungGetsItsLastPicturesThoughTheLastKeyframeHasLeftWithoutThe
   merger.end_transcoded(true);
   out = testing::join({out, merger.finish()});
   EXPECT_EQ(numbers(kRungPid), ranges({{0, 53}}));
+}
+
+TEST_F(Merging, SlidesCostTheRungNothing) {
+  run(70, 5);
+  for (int slide = 0; slide < 15; ++slide) {
+    run(1, 5);
+    std::ranges::copy(merger.poll(now += 1s), std::back_inserter(out));
+  }
+  run(60, 5);
+  EXPECT_EQ(numbers(kVideoPid), ranges({{0, 132}}));
+  EXPECT_THAT(numbers(kRungPid), ::testing::IsSupersetOf(ranges({{0, 70}, {100, 132}})));
+  known_issue([&] { EXPECT_EQ(numbers(kRungPid), numbers(kVideoPid)); });
 }
 
 TEST_F(Merging, NoStallHoldsTheSourceForOverASecond) {

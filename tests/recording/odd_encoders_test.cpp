@@ -107,6 +107,19 @@ TEST(OddEncoders, AnEnlargedOpeningSpoilsNothingOfTheHighestRung) {
         << flags;
 }
 
+TEST(OddEncoders, SlidesThatARungLacksCountForAsLongAsTheyAreShown) {
+  const Bytes slides = encoder({96, 48}, {},
+                               "-vf 'select=not(between(n\\,25\\,64)*mod(n-25\\,10))' -fps_mode passthrough "
+                               "-bf 0 -force_key_frames 0,1,2.6");
+  for (const int end : {29, 100}) {
+    const Exported got{
+        event_of({without(without(slides, kVideoPid, end == 29 ? 100 : 29, 100), kVideoPid + 1, 25, end)}),
+        {.rung = "r1"}};
+    EXPECT_THAT(got.outcome.value(),
+                ::testing::ElementsAre(::testing::HasSubstr(end == 29 ? "1.60 s" : "1.24 s")));
+  }
+}
+
 TEST(OddEncoders, ASiteFollowsAChangeOfCodec) {
   for (const char* flags :
        {"-c:a libmp3lame", "-c:v libx265 -x265-params log-level=none:pools=none:open-gop=0:scenecut=0"}) {

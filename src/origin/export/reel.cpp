@@ -35,12 +35,18 @@ bool is_in_gap(std::span<const Shown> own, std::ptrdiff_t next, std::int64_t ste
   return 10 * (time - before) > 9 * step && (is_last || 2 * (own[next].time - before) > 3 * step);
 }
 
-// No picture counts for longer than `step`, since a pause in all rungs is no rung's lack.
-Duration length_of(std::span<const Shown> shown, std::int64_t end, std::int64_t step) {
-  std::int64_t ticks = 0;
+// A pause in all rungs is no rung's lack, so one picture that lasts longer than `step` and than the others
+// counts only like them. Several are slides.
+Duration length_of(std::span<const Shown> shown, std::optional<std::int64_t> end, std::int64_t step) {
+  const std::int64_t usual = step > 0 ? step : kTsTicksPerSecond;
+  std::vector<std::int64_t> lengths;
   for (std::size_t i = 0; i < shown.size(); ++i)
-    ticks += std::min(step > 0 ? step : kTsTicksPerSecond,
-                      (i + 1 < shown.size() ? shown[i + 1].time : end) - shown[i].time);
+    lengths.push_back((i + 1 < shown.size() ? shown[i + 1].time : end.value_or(shown[i].time + usual)) -
+                      shown[i].time);
+  std::ranges::sort(lengths, std::greater{});
+  const std::int64_t longest = std::max(usual, lengths.size() > 1 ? lengths[1] : 0);
+  std::int64_t ticks = 0;
+  for (const std::int64_t length : lengths) ticks += std::min(length, longest);
   return Duration{1s} * ticks / kTsTicksPerSecond;
 }
 
@@ -92,7 +98,8 @@ std::vector<Reel::Lack> Reel::lacks() const {
   for (auto& [next, shown] : others) {
     std::ranges::sort(shown, {}, &Shown::time);
     const bool is_last = next == std::ssize(own);
-    const Duration length = length_of(shown, is_last ? INT64_MAX / 2 : own[next].time, steps[next]);
+    const Duration length =
+        length_of(shown, is_last ? std::nullopt : std::optional{own[next].time}, steps[next]);
     const bool at_edge = next == 0 || is_last || own[next - 1].group->part != own[next].group->part;
     const Lineup& lineup = lineups_.all[lineups_.roles[shown[0].group - groups_.data()].lineup];
     const Duration frame = Duration{1s} * steps[next] / kTsTicksPerSecond;

@@ -143,7 +143,7 @@ void Transcoder::tend_process(Instant now, bool open) {
   if (std::exchange(on_air_, merger_.is_on_air()) != merger_.is_on_air()) {
     tell(on_air_ ? "the transcoded rungs are on air"
                  : "left out the transcoded rungs, which come too late: give this machine more CPU, or fewer "
-                   "--transcode");
+                   "--transcode, and send at least 10 frames a second");
   }
   if (missed == 0) {
     last_in_time_ = now;
