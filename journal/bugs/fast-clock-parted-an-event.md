@@ -12,6 +12,8 @@
 
 **Cost.** A pair that is restarted between a rehearsal and a final on one day, without an End, has both in one recording.
 
-**What is left.** A lone server that restarts with its clock over 30 minutes fast leaves the bytes of such a break. Its export names the other part. The time since the boot would tell the two apart, but not after a reboot, which is when clocks leap. A viewer's word would let a stranger hold the event clock back.
+**A lone server** that restarted with its clock over 30 minutes fast left the bytes of such a break. Each run now notes its boot, and the next run of that boot subtracts the clock's leap from the break. A virtual machine whose time since boot stands still in a pause so keeps one recording through a long break.
 
-**Test.** `Numbered.ASuccessorWhoseClock…`, `Partners.GoByTheEarlier…`.
+**What is left.** After a reboot nothing tells the two apart, and the export only names the other part. Keeping the recording for 15 hours, as a pair does, would join the rehearsal and the final of a laptop that was shut down between them. A viewer's word would let a stranger hold the event clock back.
+
+**Test.** `Numbered.ASuccessorWhoseClock…`, `Partners.GoByTheEarlier…`, `product.fast_clock`. `Numbered.KnownIssueALoneServerThatReboots…` is expected to fail.

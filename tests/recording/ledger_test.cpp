@@ -5,6 +5,7 @@
 #include <gmock/gmock.h>
 
 #include "origin/archive/archive.h"
+#include "origin/archive/clock_leap.h"
 #include "origin/control/seat.h"
 #include "tests/recording/aging.h"
 #include "tests/support/known_issue.h"
@@ -24,7 +25,7 @@ class Numbered : public Shows {
     segment.previous = std::exchange(last, segment.id);
     segment.joint = joint;
     segment.run.term = term_;
-    segment.run = {segment.id, term_, choose_event(data, segment, occasion).value()};
+    segment.run = {segment.id, term_, choose_event(data, segment, occasion, leap).value()};
     Archive copies = Archive::open_copies(data, disk).value();
     copies.end_chunk();
     EXPECT_TRUE(copies.commit(std::vector{segment}));
@@ -33,6 +34,7 @@ class Numbered : public Shows {
   [[nodiscard]] Catalog catalog() const { return read_catalog(data).value(); }
 
   Duration later{};
+  Duration leap{};
 
  private:
   Term term_ = 0;
@@ -64,8 +66,25 @@ TEST_F(Numbered, ALongBreakPartsTheRecordingOfALoneServerAndThatOfAPairOnTheNext
   EXPECT_EQ(run({1}, Joint::kRestarts).ordinal, 3);
 }
 
+TEST_F(Numbered, TheLeapOfALoneServersClockIsNoPartOfABreak) {
+  const EventId first = run({1}, Joint::kBeginsEvent);
+  later = 80min;
+  leap = 1h;
+  EXPECT_EQ(run({1}, Joint::kRestarts), first);
+  later += 100min;
+  EXPECT_EQ(run({1}, Joint::kRestarts).ordinal, 2);
+}
+
+TEST_F(Numbered, ALeapIsKnownOnlyUntilTheNextBoot) {
+  std::filesystem::create_directories(data);
+  ASSERT_TRUE(note_boot(data, kShowBegins));
+  EXPECT_EQ(read_clock_leap(data, kShowBegins + 1h), 1h);
+  std::ofstream{data / "booted"} << "another-boot 1000\n";
+  EXPECT_EQ(read_clock_leap(data, kShowBegins), 0s);
+}
+
 // Nothing tells it from a start an hour after a rehearsal.
-TEST_F(Numbered, KnownIssueALoneServerThatRestartsWithAFastClockPartsItsRecording) {
+TEST_F(Numbered, KnownIssueALoneServerThatRebootsWithAFastClockPartsItsRecording) {
   run({1}, Joint::kBeginsEvent);
   later = 1h;
   const EventId second = run({1}, Joint::kRestarts);

@@ -141,6 +141,8 @@ Result<Catalog> read_catalog(const Path& folder);
 
 // For the run that begins with `first`: the event that it continues, or else a new one with the next ordinal.
 // `first.run.event` may name the newest event that etcd, a partner or the key's mark knows of.
-Result<EventId> choose_event(const Path& folder, const Segment& first, const Occasion& occasion = {});
+// `clock_leap`: so much of the time since the last run is known not to have passed.
+Result<EventId> choose_event(const Path& folder, const Segment& first, const Occasion& occasion = {},
+                             Duration clock_leap = {});
 
 }  // namespace mixcast

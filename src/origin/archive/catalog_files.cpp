@@ -110,11 +110,20 @@ std::optional<EventId> event_taken_over_by(const Catalog& catalog, const Segment
   return is_it ? std::optional{with_number(last.id, number)} : std::nullopt;
 }
 
-EventId choose_from(const Catalog& catalog, const Segment& first, const Occasion& occasion) {
+std::optional<EventId> event_before_leap(const Catalog& catalog, const Segment& first, Duration leap) {
+  const StoredRun& run = *catalog.run_below(first.id);
+  if (run.event == 0 || run.joint != Joint::kRestarts) return std::nullopt;
+  const Catalog::Entry& last = catalog.events()[run.event - 1];
+  if (last.end || last.is_moved || first.born - leap - last.last_born > kLongestBreak) return std::nullopt;
+  return with_number(last.id, last.number);
+}
+
+EventId choose_from(const Catalog& catalog, const Segment& first, const Occasion& occasion, Duration leap) {
   const std::uint64_t fresh = Reader{fresh_seed()}.u64() | 1;
   const EventId heard_of = first.run.event;
   std::optional<EventId> id = event_continued_by(catalog, first);
   if (!id) id = event_taken_over_by(catalog, first, occasion.event);
+  if (!id) id = event_before_leap(catalog, first, leap);
   if (id) {
     if (id->random == 0) id->random = fresh;
     const bool is_ours =
@@ -168,7 +177,8 @@ Result<Catalog> read_catalog(const Path& folder) {
   });
 }
 
-Result<EventId> choose_event(const Path& folder, const Segment& first, const Occasion& occasion) {
+Result<EventId> choose_event(const Path& folder, const Segment& first, const Occasion& occasion,
+                             Duration clock_leap) {
   return read_runs(folder).and_then([&](StoredRuns runs) {
     const StoredRun run{{.first = first.id}, first.id,       first.id,   first.born,
                         first.born,          first.previous, first.joint};
@@ -179,7 +189,7 @@ Result<EventId> choose_event(const Path& folder, const Segment& first, const Occ
                                  first.born);
     };
     return read_notes(folder).and_then(with_run).map(
-        [&](const Catalog& catalog) { return choose_from(catalog, first, occasion); });
+        [&](const Catalog& catalog) { return choose_from(catalog, first, occasion, clock_leap); });
   });
 }
 
