@@ -17,7 +17,6 @@
 | The silent partner | Test, expected to fail |
 | --- | --- |
 | was replaced, forced on air, and had input after ours stopped | `AnEndDoesNotWait…`, `ASuccessorWhoseInputCloses…` |
-| was forced on air during a gap in our input, while we kept etcd | `AnOriginThatKeptEtcdInAGap…` |
-| only recorded what we did not get | `APartnerThatIsSilent…` |
+| only recorded what we did not get, and was not [lost together with our input](export-lacked-a-partners-input.md) | `APartnerThatIsSilent…` |
 
 **Test.** `AbsentPartner.*`, `Terms.AnEventThatABlindServer…`, `Terms.AnOriginThatLostEtcdInAGap…`, `product.event_ledger`.

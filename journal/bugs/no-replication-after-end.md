@@ -8,4 +8,6 @@
 
 **Fix.** The origin rests after its event, and an order wakes it. End is 200 only where the archive has the event. Names are resolved once. See [the ledger](../event-ledger.md).
 
+**A script that could not run.** One reproduction waited for a 200 from the survivor of a crash before it started the other server. Its match has a gap of 2 s after the failover, in which the absent server may have published, so 202 is the right answer. Without that wait, both servers answered 200 and exported all 360 pictures within 1 s of the restart.
+
 **Test.** `NamedEnd.AServerThatRestsHoldsNoOfficeAndCopiesTheNextEvent`, and `product.event_ledger`. The lookup has no test of its own.

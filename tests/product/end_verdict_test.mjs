@@ -102,6 +102,19 @@ describe("End", { concurrency: true }, () => {
     assert.deepEqual(await day.ask(0, "POST", "events/1/end"), ended(1, null));
   });
 
+  story("is confirmed for a match before which the idle primary got a new disk", async (day, show) => {
+    await day.start(0, 1);
+    const [primary] = await day.elected();
+    await sleep(3000);
+    await day.pair.servers[primary].stop();
+    rmSync(join(show.folder, `data${primary}`), { recursive: true });
+    await day.start(primary);
+    await day.ask(primary, "PUT", "events/1");
+    await day.elected();
+    await day.play(1, 0, 1);
+    for (const index of [0, 1]) assert.deepEqual(await day.ask(index, "POST", "events/1/end"), ended(1, 1));
+  });
+
   story("is confirmed for a whole match after etcd and the standby's disk were lost", async (day, show) => {
     await day.start(0, 1);
     const [primary, standby] = await day.elected();

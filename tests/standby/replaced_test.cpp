@@ -220,10 +220,59 @@ TEST(Terms, AnOriginThatLostEtcdInAGapDoubtsAStandbyThatWasOrderedOnAtOnce) {
   EXPECT_TRUE(doubts_gap_that_b_has_published(true));
 }
 
-// Nothing tells it from an encoder that reconnects while the standby is dead.
-TEST(KnownIssue, AnOriginThatKeptEtcdInAGapDoesNotDoubtAStandbyThatWasOrderedOn) {
-  const bool doubts = doubts_gap_that_b_has_published(false);
-  known_issue([&] { EXPECT_TRUE(doubts); });
+TEST(Terms, AnOriginThatKeptEtcdInAGapDoubtsAStandbyThatWasOrderedOn) {
+  EXPECT_TRUE(doubts_gap_that_b_has_published(false));
+}
+
+TEST(Terms, AnOriginThatLosesItsInputWithItsStandbyDoubtsItsEndUntilThatIsBack) {
+  for (const Duration later : {-2s, 0s, 2s}) {
+    Show show;
+    show.open();
+    if (later < 0s) show.machine(kA).unfed = show.machine(kB).unfed = 1;
+    show.run_for(2s);
+    show.cut(kB, {kA, kEtcd, kAudience});
+    show.run_for(std::max<Duration>(later, 0s));
+    show.machine(kA).unfed = 1;
+    show.run_for(10s);
+    EXPECT_EQ(doubts_after_end(show, kA), later == 0s);
+    show.paths = {};
+    show.run_for(8s);
+    EXPECT_FALSE(has_holes(show.machine(kA).disk));
+  }
+}
+
+TEST(Terms, InputThatOnlyAPartnerWithAHungDiskHasReadLeavesADoubtUntilThatDiskWorks) {
+  for (const auto& [hung, healthy] : {std::pair{kA, kB}, {kB, kA}}) {
+    for (const bool has_more : {true, false}) {
+      Show show;
+      show.open();
+      show.machine(hung).hung = 1;
+      show.run_for(10s);
+      ASSERT_TRUE(show.acts(healthy));
+      show.machine(healthy).unfed = 1;
+      show.machine(hung).unfed = has_more ? 0 : 1;
+      show.run_for(5s);
+      show.machine(hung).unfed = 1;
+      show.run_for(5s);
+      EXPECT_EQ(doubts_after_end(show, healthy), has_more);
+      show.machine(hung).hung = 0;
+      show.run_for(15s);
+      EXPECT_FALSE(has_holes(show.machine(healthy).disk));
+    }
+  }
+}
+
+TEST(Terms, AStandbyWithoutInputDoubtsWhatItsPrimaryReadsWithAHungDisk) {
+  Show show;
+  show.open();
+  show.machine(kA).hung = show.machine(kB).unfed = 1;
+  show.run_for(5s);
+  show.machine(kA).unfed = 1;
+  show.run_for(10s);
+  EXPECT_EQ(show.machine(kB).disk.notes.cuts_off().size(), 1);
+  show.machine(kA).hung = 0;
+  show.run_for(10s);
+  EXPECT_TRUE(show.machine(kB).disk.notes.cuts_off().empty());
 }
 
 TEST(Terms, AServerThatMissedAllOfOneAndIsNotOrderedOnLeavesNoDoubtIfAWitnessShowsIt) {

@@ -49,6 +49,10 @@ class Copier {
   [[nodiscard]] SegmentId partners_last_end(std::size_t partner) const {
     return sources_[partner].notes.last_end();
   }
+  [[nodiscard]] bool partners_have_stored(const Note& note) const {
+    return std::ranges::all_of(sources_,
+                               [&](const Source& each) { return each.notes.of_terms.contains(note); });
+  }
   // Whether a partner, when last heard, had segments that have not come.
   [[nodiscard]] bool lacks_any() const;
   // How many stored segments a read has missed, that no partner has replaced yet.

@@ -75,6 +75,12 @@ void Member::advance(Instant now, const Fitness& health) {
   partners_.set_state(told);
 }
 
+void Member::leave_unused_term() {
+  State told = partners_.own_state();
+  told.heir = told.term;
+  partners_.set_state(told);
+}
+
 Fitness Member::complete(Instant now, Fitness fitness) const {
   const Shelf& shelf = copier_.shelf();
   fitness.has_room = copier_.can_store();
@@ -210,7 +216,8 @@ Seals::View Member::seals_view(Instant now, std::optional<EventTime> clock) cons
           registrar_,
           completeness_,
           wants_end_ || state().is_ending,
-          now - disk_since_};
+          now - disk_since_,
+          input_is_copied_};
 }
 
 std::optional<Output> Member::poll(Instant now) {
@@ -297,7 +304,8 @@ bool Member::has_heard_since(Instant time) const {
 Status Member::status(Instant now) const {
   Status status = describe(now, election_, partners_.all(), registrar_, copier_, match_);
   status.input_on_one_disk = !input_is_copied_;
-  status.is_level = completeness_.is_level_with_all() && input_is_copied_ && !copier_.has_unstored_notes();
+  status.is_level = completeness_.is_level_with_all() && input_is_copied_ && !copier_.has_unstored_notes() &&
+                    !seals_.awaits_input(now);
   return status;
 }
 

@@ -85,6 +85,9 @@ class Member {
   [[nodiscard]] bool knows_end_at(SegmentId last) const;
   // For catching up. Off the air, the uplinks are free.
   [[nodiscard]] std::optional<Rate> copy_rate(Instant now) const;
+  // For an origin that stops, and has had no input. Its last heartbeat seals its term at the partners, by
+  // naming it as its own heir, so that this disk may be replaced.
+  void leave_unused_term();
   // Whether it and its partners have each other's kept input.
   void note_input_copied(bool copied) { input_is_copied_ = copied; }
   [[nodiscard]] Status status(Instant now) const;

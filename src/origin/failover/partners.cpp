@@ -21,9 +21,10 @@ Partners::Partners(const EventKey& event, MemberId self, const std::vector<Addre
 }
 
 void Partners::set_state(const State& state) {
-  if (!state_ || state.role != state_->role || state.successor != state_->successor ||
-      state.wants_office != state_->wants_office || state.is_ending != state_->is_ending ||
-      state.accepts != state_->accepts || state.receipt.term != state_->receipt.term ||
+  if (!state_ || state.role != state_->role || (state.acts() && state.heir != state_->heir) ||
+      state.successor != state_->successor || state.wants_office != state_->wants_office ||
+      state.is_ending != state_->is_ending || state.accepts != state_->accepts ||
+      state.receipt.term != state_->receipt.term ||
       (state.receipt.last != state_->receipt.last && !state.acts()))
     next_round_ = kLongAgo;
   state_ = state;

@@ -58,6 +58,7 @@ class Partners {
   // Partners hear of a change of role, and of a stored copy, at once. Before the first call they hear
   // nothing, since they would take a blank state for an empty disk.
   void set_state(const State& state);
+  [[nodiscard]] State own_state() const { return state_.value_or(State{}); }
   void handle_datagram(Instant now, const Datagram& datagram);
   [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer);
   // From `mixcast handover`, which repeats it for as long as it waits.

@@ -49,6 +49,7 @@ void Partnership::handle_wakeup(Instant now) {
 // After a goodbye both would wait for the roots' next turn at the trackers.
 void Partnership::handle_stop(Instant now) {
   has_left_ = acting();
+  if (has_left_ && feed_.last_birth() == kLongAgo) member_.leave_unused_term();
   if (!has_left_) inner_.handle_stop(now);
 }
 

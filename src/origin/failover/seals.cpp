@@ -5,6 +5,13 @@
 namespace mixcast::standby {
 namespace {
 
+// Two losses that are less far apart may have one cause.
+constexpr Duration kTogether = 1s;
+// An input that has been silent for longer has a gap, even if it goes on.
+constexpr Duration kLostInput = 2s;
+// For a disk that works again to offer what has waited for it, and for a lag of the copies to show.
+constexpr Duration kDiskLag = 2500ms;
+
 Note about(NoteKind kind, Witness segment, Term term) {
   return {.kind = kind,
           .number = segment.number,
@@ -69,8 +76,10 @@ void note_office(const Seals::View& view, Copier& copier) {
 }  // namespace
 
 void Seals::advance(const View& view) {
+  watch_disks(view);
   if (view.clock) watch_restart(view);
   if (view.clock) watch_contact(view);
+  if (view.clock) watch_input(view);
   if (!copier_.has_unstored(NoteKind::kSeen)) note_lacking(view);
   if (copier_.has_unstored_notes()) return;
   seal_ended(view.own);
@@ -147,6 +156,8 @@ void Seals::note_once(const Note& note) {
 }
 
 void Seals::seal_ended(const State& state) {
+  if (state.acts() && state.heir == state.term)
+    note_once({NoteKind::kSeal, 0, state.term});  // See Member::leave_unused_term().
   if (state.role != Role::kEnded) return;
   note_once({NoteKind::kSeal, state.last, state.term});
   if (state.ended != EventTime{}) copier_.note_term(at_time(NoteKind::kTime, state.ended));
@@ -215,6 +226,51 @@ void Seals::watch_restart(const View& view) {
   down_since_.reset();
 }
 
+// A disk that hangs offers nothing, and so passes for level. It shows that it works by storing the doubt.
+void Seals::watch_disks(const View& view) {
+  if (copier_.has_unstored(NoteKind::kCutOff) ||
+      (!view.input_is_copied && view.now - unwritten_ < kDiskLag) ||
+      !std::ranges::all_of(notes().cuts_off(), std::bind_front(&Copier::partners_have_stored, &copier_)))
+    unwritten_ = view.now;
+}
+
+// Notes that a partner has input which our stream lacks, where its spool cannot show that.
+void Seals::watch_input(const View& view) {
+  const State& own = view.own;
+  const auto is_fed = [&](const Partner& each) {
+    return each.state.has_input && !each.state.wants_end && each.serves(own.head.event);
+  };
+  if (own.rests || own.is_ending || own.input_silence < kLostInput) return;
+
+  const Instant last_input = view.now - own.input_silence;
+  // A standby that is fit takes over sooner.
+  const auto goes_on = [&](const Partner& each) {
+    return is_fed(each) &&
+           (own.role == Role::kActing ? each.state.input_span >= kLostInput
+                                      : each.state.acts() && each.state.flaw == Flaw::kNoRoom);
+  };
+  if (*view.clock - copier_.shelf().stored().born >= kLostInput &&
+      find_alive(view.now, view.partners, goes_on) != nullptr &&
+      std::exchange(noted_gap_, last_input) != last_input)
+    note_cut_off(*view.clock - kLostInput);
+
+  if (own.role != Role::kActing) return;
+  // A network that parts may leave the encoder with the standby, and etcd with us. If our input went on after
+  // that standby's last word, the encoder has stopped.
+  for (const Partner& each : view.partners) {
+    if (each.alive(view.now) || each.state.role != Role::kStandby || !is_fed(each) ||
+        each.state.input_silence >= kSilence / 2 || each.answered <= noted_parting_ ||
+        std::chrono::abs(last_input - each.answered) > kTogether)
+      continue;
+    noted_parting_ = each.answered;
+    note_cut_off(*view.clock - own.input_silence);
+  }
+}
+
+bool Seals::awaits_input(Instant now) const {
+  return now - unwritten_ < kDiskLag && !notes().cuts_off().empty();
+}
+
 // etcd tells of every election, unless it has been wiped or rolled back. Then only the partners can.
 void Seals::watch_contact(const View& view) {
   const Record& record = view.registrar.record();
@@ -252,7 +308,7 @@ void Seals::watch_contact(const View& view) {
     note_cut_off(since);
   if (view.own.role == Role::kActing && !is_silent && record.term == view.own.term)
     note_office(view, copier_);
-  if (!view.completeness.is_level_with_all()) return;
+  if (!view.completeness.is_level_with_all() || awaits_input(view.now)) return;
   until_etcd_answers_.reset();
   settle(view, copier_);
 }

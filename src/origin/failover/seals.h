@@ -24,6 +24,7 @@ class Seals {
     const Completeness& completeness;
     bool ends = false;    // The event is about to.
     Duration disk_age{};  // As in State.
+    bool input_is_copied = true;
   };
 
   // `disk` is as disk_id() gives it.
@@ -46,6 +47,9 @@ class Seals {
   // For a segment that was stored in `term` or before. Its birth and that term may be unknown.
   void note_seen(Witness segment, Term term);
 
+  // Whether a doubt stays for input that a server has read, and has yet to store or send.
+  [[nodiscard]] bool awaits_input(Instant now) const;
+
  private:
   [[nodiscard]] const Notes& notes() const { return copier_.shelf().notes(); }
   [[nodiscard]] Note began(Term term) const { return {NoteKind::kBegan, disk_, term}; }
@@ -56,6 +60,8 @@ class Seals {
   void note_lacking(const View& view);
   void watch_restart(const View& view);
   void watch_contact(const View& view);
+  void watch_disks(const View& view);
+  void watch_input(const View& view);
   void note_forgetting(EventTime since);
   void regain_sight(const View& view);
 
@@ -66,6 +72,9 @@ class Seals {
   std::set<Term> only_prepared_;
   std::map<Address, std::pair<SegmentId, Instant>> last_words_;
   EventTime noted_backlog_;
+  Instant unwritten_ = kLongAgo;      // When input may last have waited for some server's disk.
+  Instant noted_gap_ = kNever;        // Our last input, after which a partner is noted to have had more.
+  Instant noted_parting_ = kLongAgo;  // The last word of a partner that was lost together with our input.
   // Of etcd's last answer.
   std::optional<std::int64_t> revision_;
   Instant confirmed_ = kLongAgo;
