@@ -2,6 +2,7 @@
 
 #include <atomic>
 
+#include "origin/api/admissions.h"
 #include "origin/api/event_store.h"
 #include "origin/api/ingest_remote.h"
 #include "origin/api/orders.h"
@@ -18,6 +19,7 @@ struct Controls {
   const bool has_next_event = false;  // Otherwise the process runs only one.
   Webhooks webhooks;
   IngestRemote ingest;
+  std::optional<Admissions> admissions;  // With partners. Only the store's thread judges them.
   Orders orders;
   std::atomic<Phase> phase = Phase::kStarting;
   std::atomic<EventNumber> event = 0;    // That this server serves, or last served. 0 until it knows which.

@@ -29,10 +29,6 @@ class IngestRemote {
   Answer set_key(const std::string& key, Instant checked_at) {
     return ask(fmt::format("key {} {}", key, checked_at.time_since_epoch().count()));
   }
-  // The last who has shown a key since then, though it may have left.
-  Answer admitted_after(Instant time) {
-    return ask(fmt::format("admitted after {}", time.time_since_epoch().count()));
-  }
   Answer drop(const std::string& id) { return ask("drop " + id); }
   // It drops a publisher that was on by then.
   Answer note_end(Instant at) { return ask(fmt::format("ended at {}", at.time_since_epoch().count())); }

@@ -15,6 +15,7 @@ constexpr const char* kDrained = "drained/";
 constexpr const char* kRevoked = "revoked/";
 constexpr const char* kWebhooks = "webhooks/";
 constexpr const char* kFlags = "flags/";
+constexpr const char* kReplacedKeys = "replaced/";
 
 void for_each_kind(auto visit) {
   visit(kValues, &Settings::values);
@@ -129,6 +130,16 @@ void Settings::set_last_flag(const std::string& name, std::string digest, EventT
 
 EventTime Settings::set_at(const std::string& value_name) const {
   return EventTime{stamp_of(*this, kValues + value_name) * 1us};
+}
+
+void Settings::note_replaced_key(const std::string& digest, EventTime now) {
+  restamp(*this, kReplacedKeys + digest, now);
+}
+
+// An earlier version noted none, and a partner may have had another --stream-key.
+std::optional<EventTime> Settings::key_replaced_at(const std::string& digest) const {
+  if (stamps.contains(kReplacedKeys + digest)) return EventTime{stamps.at(kReplacedKeys + digest) * 1us};
+  return values.contains(kStreamKey) ? std::optional{set_at(kStreamKey)} : std::nullopt;
 }
 
 bool Settings::was_set_since(const std::string& value_name, EventTime time) const {

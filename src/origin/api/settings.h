@@ -62,6 +62,9 @@ struct Settings {
   void set_last_flag(const std::string& name, std::string digest, EventTime now);
   // By the clock of the server that took the call. A flag's value is dated like the one that it replaced.
   [[nodiscard]] EventTime set_at(const std::string& value_name) const;
+  void note_replaced_key(const std::string& digest, EventTime now);
+  // Of a stream key that is not the present one, by its SHA-256. Nothing if the API has never set a key.
+  [[nodiscard]] std::optional<EventTime> key_replaced_at(const std::string& digest) const;
   [[nodiscard]] bool was_set_since(const std::string& value_name, EventTime time) const;
   // Whether some server has had that flag, and the API or another flag has come since.
   [[nodiscard]] bool has_outlived_flag(const std::string& value_name, const std::string& digest) const;

@@ -176,8 +176,10 @@ Outcome<Settings> SettingsStore::agree(const Edit& edit, Outcome<>& edited) {
     edited = edit(next);
     if (!edited) next = with_own_changes(known);
     if (!next.has_same_choices(known)) ++next.revision;
-    if (key_in(next) != key_in(known))
+    if (key_in(next) != key_in(known)) {
       next.key_version = std::max(known.key_version, partners_key_version_) + 1;
+      next.note_replaced_key(sha256_hex(bytes_of(key_in(known))), wall_clock());
+    }
     const Result<bool> swapped = shared_ ? shared_->write(next) : true;
     if (!swapped) return lacks_etcd(swapped.error());
     if (!*swapped) continue;

@@ -83,6 +83,8 @@ Result<> Intake::run_ingest() {
     orders = controls_->ingest.connect();
     command.input = orders.get();
     command.secrets.push_back("MIXCAST_STREAM_KEY=" + controls_->store->now()->stream_key);
+    if (const auto& admissions = controls_->admissions)
+      command.secrets.push_back("MIXCAST_ADMISSIONS=" + admissions->folder().string());
   }
   return Child::start(command).map([&](Child child) { ingest_.emplace(std::move(child)); });
 }

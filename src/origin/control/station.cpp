@@ -24,13 +24,6 @@ std::optional<Ledger> events_in(const api::SettingsStore& store) {
   return ledger;
 }
 
-// From when on the key before this one was surely replaced.
-Instant replaced_by(const api::Snapshot& now) {
-  constexpr Duration kClockDoubt = 2s;
-  return std::max(now.key_checked_at, host_now() - (wall_clock() - now.settings.set_at(api::kStreamKey))) +
-         kClockDoubt;
-}
-
 }  // namespace
 
 Result<std::unique_ptr<Station>> Station::open(const BroadcastOptions& options, const Identity& identity) {
@@ -70,6 +63,7 @@ Station::Station(const BroadcastOptions& options, const Identity& identity,
                 .events = std::move(events)},
       stream_key_(controls_.store->now()->stream_key),
       is_renamed_(is_renamed(*controls_.store->now())) {
+  if (!options.origin.standby.partners.empty()) controls_.admissions.emplace(options.origin.data);
   std::ignore = serving(host_now(), wall_clock(), false);
 }
 
@@ -180,9 +174,22 @@ void Station::follow(const api::Snapshot& now) {
   controls_.webhooks.follow(now.settings.webhooks, now.current_at);
   lock.unlock();
   if (std::exchange(is_renamed_, is_renamed(now)) != is_renamed(now)) show_addresses();
-  if (std::exchange(stream_key_, now.stream_key) == now.stream_key) return;
-  if (!now.lacks_key && controls_.ingest.admitted_after(replaced_by(now)).value_or(std::nullopt))
-    controls_.events->note_old_key();
+  if (std::exchange(stream_key_, now.stream_key) != now.stream_key) change_key(now);
+  name_old_keys(now);
+}
+
+void Station::name_old_keys(const api::Snapshot& now) {
+  const auto events = controls_.events->now();
+  if (!controls_.admissions || !events->is_complete || !events->ledger.events().contains(controls_.event))
+    return;
+  // After a failed read, the store's next round tries again.
+  const auto found = controls_.admissions->judge(now, events->ledger, controls_.clock_offset);
+  if (!found) return;
+  for (const auto& [event, facts] : found->events()) controls_.events->note(event, facts);
+}
+
+void Station::change_key(const api::Snapshot& now) {
+  if (controls_.admissions) controls_.admissions->note_old_key_held(now.key_checked_at);
   controls_.ingest.set_key(stream_key_, now.key_checked_at).or_else(warn);
   if (now.lacks_key) warn(kLacksKey);
   room_->notice(now.lacks_key ? kLacksKey : "the stream key has changed");

@@ -45,6 +45,8 @@ class Station {
   void take_seat();
   void tell_of_close(EventNumber event, EventId recording);
   void follow(const api::Snapshot& now);
+  void name_old_keys(const api::Snapshot& now);
+  void change_key(const api::Snapshot& now);
   [[nodiscard]] bool is_renamed(const api::Snapshot& now) const {
     return !options_.page.title.empty() && now.page.title != options_.page.title;
   }

@@ -61,7 +61,7 @@ Result<> serve_encoders(std::span<const std::string> words, Stage& stage) {
 Result<> run(std::vector<std::string> words) {
   const auto plan = InputPlan::take_from(words);
   if (!plan) return fail("{}", plan.error());
-  static Stage stage{*plan};
+  static Stage stage{*plan, setting("MIXCAST_ADMISSIONS")};
   announce_writer(STDOUT_FILENO);
   if (words.size() == 1 && words[0] == "test") return play_test_pattern(stage);
   if (words.size() == 1 && words[0] == "stdin") return play_stdin(stage);

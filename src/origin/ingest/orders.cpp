@@ -18,7 +18,7 @@ std::string carry_out(const std::string& order, Stage& stage) {
   if (verb == "key" && !object.empty()) stage.set_key(object, Instant{at_us * 1us});
   if (verb == "drop") stage.drop(object);
   if (verb == "ended") stage.drop_earlier(Instant{at_us * 1us});
-  const auto publisher = verb == "admitted" ? stage.admitted_after(Instant{at_us * 1us}) : stage.publisher();
+  const auto publisher = stage.publisher();
   if (!publisher) return serial;
   return fmt::format("{} {} {:d} {}", serial, publisher->id, publisher->has_connection, publisher->who);
 }

@@ -9,7 +9,6 @@ namespace mixcast::ingest {
 //
 // An order is "SERIAL key KEY OLD_HELD_AT_US", "SERIAL drop ID", "SERIAL ended at US" or "SERIAL who". Each
 // is answered with who publishes afterward: "SERIAL ID HAS_CONNECTION DESCRIPTION", or only "SERIAL".
-// "SERIAL admitted after US" is answered likewise, with the last who has shown a key since then.
 void follow_orders(int socket, Stage& stage);
 
 }  // namespace mixcast::ingest

@@ -2,6 +2,7 @@
 
 #include <sodium.h>
 
+#include "origin/ingest/admission.h"
 #include "origin/ingest/transcoder.h"
 #include "platform/os/backlog.h"
 #include "platform/os/pipe.h"
@@ -134,8 +135,8 @@ std::unique_ptr<Stage::Turn> Stage::claim(const std::string& who, std::function<
   }
   auto turn = std::make_unique<Turn>(*this, who, std::move(hang_up));
   if (key) {
-    admitted_at_ = turn->showed_key_at_ = host_now();
-    admitted_ = {turn->id_, who, true};
+    turn->showed_key_at_ = host_now();
+    if (!admissions_.empty()) note_admission(admissions_, *key);
   }
   turn_ = turn.get();
   return turn;
@@ -175,11 +176,6 @@ void Stage::set_key(std::string key, Instant old_held_at) {
   if (turn_ == nullptr || turn_->showed_key_at_ <= old_held_at) return;
   tell_refusal(turn_->who_, "its stream key has been replaced, perhaps before it connected");
   hang_up(lock);
-}
-
-std::optional<Stage::Publisher> Stage::admitted_after(Instant time) {
-  const std::lock_guard lock{mutex_};
-  return admitted_at_ > time ? std::optional{admitted_} : std::nullopt;
 }
 
 void Stage::hang_up(std::unique_lock<std::mutex>& lock) {

@@ -99,7 +99,9 @@ class Stage {
     Instant next_junk_report_ = kLongAgo;
   };
 
-  explicit Stage(InputPlan plan = {}) : plan_(std::move(plan)) {}
+  // Each publisher that shows a key is noted in the folder `admissions`, if there is one.
+  explicit Stage(InputPlan plan = {}, std::string admissions = {})
+      : plan_(std::move(plan)), admissions_(std::move(admissions)) {}
 
   [[nodiscard]] const InputPlan& plan() const { return plan_; }
   // Null, and a refusal is told, while another publisher is on. Another thread may call `hang_up`, which
@@ -121,8 +123,6 @@ class Stage {
   // The stream key is asked of each new connection, so a change spares the publisher. But one that came after
   // `old_held_at`, on this host's clock, may have shown a key that was replaced already, and is dropped.
   void set_key(std::string key, Instant old_held_at = kNever);
-  // The last publisher that showed a key, if that was after this time. It may have left.
-  [[nodiscard]] std::optional<Publisher> admitted_after(Instant time);
   [[nodiscard]] std::string key();
   [[nodiscard]] bool is_key(const std::string& shown);
 
@@ -130,12 +130,11 @@ class Stage {
   void hang_up(std::unique_lock<std::mutex>& lock);
 
   const InputPlan plan_;
+  const std::string admissions_;
   std::mutex mutex_;
   std::string key_;
   std::condition_variable freed_;
   Turn* turn_ = nullptr;
-  Publisher admitted_;
-  Instant admitted_at_ = kLongAgo;
 };
 
 }  // namespace mixcast::ingest

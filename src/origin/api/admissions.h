@@ -1,0 +1,29 @@
+#pragma once
+
+#include "origin/api/settings_store.h"
+#include "origin/archive/ledger.h"
+
+namespace mixcast::api {
+
+// The encoders that a server with partners has admitted, while etcd has yet to tell whether their key was
+// still valid. For each, mixcast-ingest leaves an empty file named MICROSECONDS-SHA256, by the wall clock and
+// the key.
+class Admissions {
+ public:
+  explicit Admissions(Path data) : data_(std::move(data)) {}
+
+  [[nodiscard]] Path folder() const { return data_ / "admitted"; }
+  // Gives `old_key` for each event in which one came after its key had been replaced. Its file stays until
+  // the ledger on the disk says so. `clock_offset` is the event clock less the wall clock.
+  [[nodiscard]] Result<Ledger> judge(const Snapshot& now, const Ledger& events, Duration clock_offset) const;
+  // When the key changes: etcd still had the last one then, whatever a partner's clock says.
+  void note_old_key_held(Instant at) { old_key_held_at_ = at; }
+
+ private:
+  [[nodiscard]] Result<Ledger> blame(EventTime time, const Ledger& events) const;
+
+  Path data_;
+  Instant old_key_held_at_ = kLongAgo;
+};
+
+}  // namespace mixcast::api

@@ -1,0 +1,69 @@
+// Video that came with a replaced stream key fails its own event's export, however late its server hears of that.
+import assert from "node:assert/strict";
+import { readdirSync } from "node:fs";
+import { join } from "node:path";
+import { describe } from "node:test";
+
+import { story } from "./day.mjs";
+import { sleep, until } from "./harness.mjs";
+
+const signalEtcd = (day, name) => day.pair.etcd.child.kill(name);
+const blamed = (show) => readdirSync(join(show.folder, "data1/ledger")).filter((name) => name.endsWith(".oldkey"));
+const setKey = (day, key) => day.ask(0, "PUT", "stream-key", { key });
+
+// Server 1 is then the only one that runs, and etcd hangs.
+async function playUnheard(day, before) {
+  await day.start(0, 1);
+  await day.elected();
+  await day.ask(1, "GET", "events/1");
+  await day.pair.servers[1].stop();
+  await before?.();
+  await day.pair.servers[0].stop();
+  signalEtcd(day, "SIGSTOP");
+  await sleep(2000);
+  await day.start(1);
+  await day.play(1, 1);
+}
+
+async function restartAfter(day, meanwhile) {
+  await day.pair.servers[1].stop();
+  signalEtcd(day, "SIGCONT");
+  await day.start(0);
+  await meanwhile?.();
+  await day.start(1);
+}
+
+async function expectNamed(day, show) {
+  for (const index of [1, 0]) {
+    await until("End names it", async () => /replaced stream key/.test((await day.apis[index].ask("POST", "events/1/end")).body.holes));
+    const { recording } = await day.ask(index, "GET", "events/1");
+    const program = show.mixcast("archive", "export", "--data", `data${index}`, "--event", recording, "--out", `${index}.ts`);
+    assert.equal(await program.exited, 1);
+    assert.match(program.err, /replaced stream key/);
+  }
+}
+
+describe("An encoder that a server admitted without etcd", { concurrency: true }, () => {
+  story("is named though that server restarts before it hears of the change", async (day, show) => {
+    await playUnheard(day, () => setKey(day, "the-next-crews-key"));
+    await restartAfter(day);
+    await expectNamed(day, show);
+  });
+
+  story("is named though the event is ended, and the key changed again, before that", async (day, show) => {
+    await playUnheard(day, () => setKey(day, "the-next-crews-key"));
+    await restartAfter(day, async () => {
+      await until("it is ordered", async () => (await day.apis[0].ask("POST", "events/1/end")).body.state?.startsWith("end"));
+      await setKey(day, "the-third-crews-key");
+    });
+    await expectNamed(day, show);
+    assert.deepEqual(blamed(show), ["1.oldkey"]);
+  });
+
+  story("is no hole if its key was replaced only later", async (day, show) => {
+    await playUnheard(day);
+    await restartAfter(day, () => setKey(day, "the-next-crews-key"));
+    await until("it is judged", () => readdirSync(join(show.folder, "data1/admitted")).length === 0);
+    assert.deepEqual(blamed(show), []);
+  });
+});
