@@ -1,0 +1,14 @@
+# A pair exported a rung that was transcoded from damaged pictures
+
+**Found by** the check of the clients.
+
+**How it showed.** The primary lost one datagram. The source was mended from the standby, but 109 pictures of the transcoded rung were wrong, and the export exited 0.
+
+**Cause.** FFmpeg turns a damaged source into well-formed pictures. The export took only the damaged picture from the standby, and the rung went back to the primary's at the keyframe before.
+
+**Fix.** In a ladder that a server has transcoded, damage to the source marks its whole keyframe interval. The export takes that from the other server, if its source is whole there and its rungs were on air.
+Both splices then lie at keyframes, where a rung can change.
+
+**What remains.** If both servers had damage in one interval, or there is only one, the rung has the flaws.
+
+**Test.** `join.SpoiledRung.*`.
