@@ -25,7 +25,7 @@ One server worked at the first try, and so did the edges. Both servers exported 
 **The second run** followed the rewritten guides, at 470349ee: the etcd settings as printed, FFmpeg as the copier, the page on Caddy, and HTTPS edges on port 443.
 Rewind, a failover, a page opened while the first server was dead, and a switchover all worked.
 Both exports had 1,799 of the 1,800 frames. The last frame was in neither server's input, so the copier probably lost it as its sender closed.
-Five more runs that also recorded the copier's output lost nothing, so that is not proved.
+Five more runs that also recorded the copier's output lost nothing, so that is not proved. Nor did 60 runs of the copier alone, into a file, at a load of 130 on 32 cores.
 
 ## How the manual is cut
 

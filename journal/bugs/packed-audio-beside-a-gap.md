@@ -10,6 +10,7 @@
 | A picture was torn, though the other input had it whole. | The version with more bytes won, and the end of a later picture counted among them. A loss of 15 or 16 packets does not show in the counter. | Only bytes before the loss count. Stuffing shows which version came to its end. |
 | The same in a lower rung. | The patcher only added. | It replaces a torn unit. |
 | Nine frames came 1.4 s early. | A loss of 16 packets joined two PES packets. | They are known by their bytes, and moved. |
+| A lower rung's picture had the end of a later one (1 of 120 gaps with DTS). | A loss of 16 packets began just behind it, and the longer version won. | Bytes behind the stuffing show that. |
 | A whole export failed. | A second splice looked for common audio only before the gap. | It looks behind it too. |
 
 **Test.** `join.PackedGap.*`.
@@ -17,7 +18,8 @@
 **Wrong guesses.** Removing the early frames changed nothing, since the export's own take put them back. It is now compared first.
 A version that leads on to the scene's next picture seemed safe from a gap, but that picture may lie behind one.
 
-**Not mended.** LATM and DTS are still compared by PES packets.
+**LATM and DTS** are compared by frames too. Only some frames of LATM tell their length in time, so a track is split once all of it has been read.
+DTS-HD, and LATM of `audioMuxVersion` 1, are still compared by PES packets.
 
 ## The pictures that an export lacked after two outages
 

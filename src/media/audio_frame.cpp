@@ -42,6 +42,45 @@ AudioFrameHeader read_ac3_header(ByteView bytes) {
   return {kValid, 2 * words, 1536, rate};
 }
 
+// So many bits from that one on. Past the end they are zeros.
+int bits_at(ByteView bytes, std::size_t at, std::size_t count) {
+  int value = 0;
+  for (std::size_t bit = at; bit < at + count; ++bit)
+    value = value << 1 | (bit / 8 < bytes.size() ? bytes[bit / 8] >> (7 - bit % 8) & 1 : 0);
+  return value;
+}
+
+// ETSI TS 102 114, 5.3.1.
+AudioFrameHeader read_dts_header(ByteView bytes) {
+  constexpr std::array<int, 16> kRates{0,      8'000,  16'000, 32'000, 0,      0,      11'025,
+                                       22'050, 44'100, 0,      0,      12'000, 24'000, 48'000};
+  if (bits_at(bytes, 0, 16) != 0x7ffe || bits_at(bytes, 16, 16) != 0x8001) return {};
+  const std::size_t size = bits_at(bytes, 46, 14) + 1;
+  if (size > bytes.size()) return {kIncomplete};
+  const int rate = kRates[bits_at(bytes, 66, 4)];
+  if (rate == 0) return {};
+  return {kValid, size, 32 * (bits_at(bytes, 39, 7) + 1), rate};
+}
+
+constexpr int kLatmSync = 0x2b7;
+
+// ISO/IEC 14496-3, 1.7.3: the samples and the rate, if that frame has a StreamMuxConfig for AAC-LC or HE-AAC.
+std::optional<AudioFrameHeader> read_latm_config(ByteView frame) {
+  if (bits_at(frame, 24, 2) != 0) return std::nullopt;
+  const std::size_t rate = bits_at(frame, 45, 4);
+  const bool is_extended = bits_at(frame, 40, 5) == 5 || bits_at(frame, 40, 5) == 29;
+  if (rate >= kAacRates.size() || bits_at(frame, is_extended ? 57 : 40, 5) != 2) return std::nullopt;
+  const int each = bits_at(frame, is_extended ? 62 : 53, 1) != 0 ? 960 : 1024;
+  return AudioFrameHeader{.samples = each * (bits_at(frame, 27, 6) + 1), .sample_rate = kAacRates[rate]};
+}
+
+AudioFrameHeader read_any_header(ByteView bytes, const AudioFrameHeader& latm) {
+  if (bits_at(bytes, 0, 11) == kLatmSync)
+    return {kValid, std::size_t{3} + bits_at(bytes, 11, 13), latm.samples, latm.sample_rate};
+  if (bytes[0] == 0x7f) return read_dts_header(bytes);
+  return bytes[0] == 0xff ? read_mpeg_header(bytes) : read_ac3_header(bytes);
+}
+
 }  // namespace
 
 AudioFrameHeader read_adts_header(ByteView bytes) {
@@ -86,15 +125,24 @@ AudioFrameHeader read_mpeg_header(ByteView bytes) {
   return {kValid, size, samples, rate};
 }
 
-std::vector<AudioFrameHeader> whole_frames_in(ByteView payload) {
+std::optional<AudioFrameHeader> latm_config_in(ByteView payload) {
+  for (const AudioFrameHeader& frame : whole_frames_in(payload)) {
+    if (bits_at(payload, 0, 11) != kLatmSync) break;
+    if (const auto config = read_latm_config(payload.first(frame.size))) return config;
+    payload = payload.subspan(frame.size);
+  }
+  return std::nullopt;
+}
+
+std::vector<AudioFrameHeader> whole_frames_in(ByteView payload, const AudioFrameHeader& latm) {
   constexpr std::size_t kHeaderBytes = 6;
   std::vector<AudioFrameHeader> frames;
   while (payload.size() >= kHeaderBytes) {
-    const AudioFrameHeader frame = payload[0] == 0xff ? read_mpeg_header(payload) : read_ac3_header(payload);
-    if (frame.state != kValid && !frames.empty()) frames.pop_back();
+    const AudioFrameHeader frame = read_any_header(payload, latm);
+    if (frame.state == kInvalid && !frames.empty()) frames.pop_back();
     if (frame.state != kValid || frame.size > payload.size()) break;
     payload = payload.subspan(frame.size);
-    if (frame.samples == 0 && !frames.empty()) {
+    if (frame.samples == 0 && frame.sample_rate != 0 && !frames.empty()) {
       frames.back().size += frame.size;
     } else {
       frames.push_back(frame);

@@ -25,8 +25,12 @@ struct AudioFrameHeader {
 [[nodiscard]] AudioFrameHeader read_opus_header(ByteView bytes);
 // MPEG audio of layer II or III (ISO/IEC 11172-3 and 13818-3).
 [[nodiscard]] AudioFrameHeader read_mpeg_header(ByteView bytes);
-// The whole frames with which a PES packet's payload begins, if it is MPEG audio, AC-3 or E-AC-3. One that is
-// followed by anything but a header does not count, since bytes may be missing inside it.
-[[nodiscard]] std::vector<AudioFrameHeader> whole_frames_in(ByteView payload);
+// The whole frames with which a PES packet's payload begins, if it is MPEG audio, AC-3, E-AC-3, DTS or LATM.
+// One that is followed by anything but a header does not count, since bytes may be missing inside it. Frames
+// of LATM get the samples and the rate of `latm`, which may be 0.
+[[nodiscard]] std::vector<AudioFrameHeader> whole_frames_in(ByteView payload,
+                                                            const AudioFrameHeader& latm = {});
+// Only some frames of LATM tell those.
+[[nodiscard]] std::optional<AudioFrameHeader> latm_config_in(ByteView payload);
 
 }  // namespace mixcast

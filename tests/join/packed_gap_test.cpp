@@ -26,9 +26,8 @@ class Script {
   [[nodiscard]] Numbers frames_in(ByteView stream, int pid) {
     Numbers found;
     for (const AccessUnit& unit : read_units(stream)) {
-      const std::size_t size = sizes_[pid].size() == 1 ? *sizes_[pid].begin() : unit.bytes.size();
       for (ByteView rest = unit.bytes; unit.pid == pid && !rest.empty();) {
-        const ByteView frame = rest.first(std::min(size, rest.size()));
+        const ByteView frame = rest.first(std::min(size_of_first(rest, pid), rest.size()));
         rest = rest.subspan(frame.size());
         const auto known = numbers_[pid].find({frame.begin(), frame.end()});
         found.push_back(known != numbers_[pid].end() ? known->second : kTorn);
@@ -38,6 +37,12 @@ class Script {
   }
 
  private:
+  std::size_t size_of_first(ByteView frames, int pid) {
+    const bool is_latm = frames.size() > 2 && frames[0] == 0x56 && frames[1] >= 0xe0;
+    if (is_latm) return 3 + ((frames[1] & 0x1f) << 8 | frames[2]);
+    return sizes_[pid].size() == 1 ? *sizes_[pid].begin() : frames.size();
+  }
+
   std::map<int, std::map<Bytes, int>> numbers_;
   std::map<int, std::set<std::size_t>> sizes_;
 };
@@ -86,10 +91,14 @@ class PackedGap : public ::testing::TestWithParam<const char*> {
 };
 
 TEST_P(PackedGap, EachFrameThatEitherInputHasWholeIsExportedOnce) {
+  const std::string codec = GetParam();
+  const std::string encoder = codec == "latm"  ? "aac -ar 44100 -mpegts_flags latm"
+                              : codec == "dts" ? "dca -strict -2 -b:a 384k"
+                                               : codec;
   const Bytes show =
       encode({.codecs = std::string{"-map 0 -c:v libx264 -bf 0 -s:v:1 128x72 -t 10 -program st=0:st=1 "
                                     "-program st=2:st=1 -b:a 96k -c:a "} +
-                        GetParam()});
+                        encoder});
   const auto muxed = [&](const std::string& flags) {
     return filter(
         "ffmpeg -v error -copyts -i - -map i:256 -map i:257 -map i:258 -c copy -program st=0:st=1 "
@@ -143,7 +152,7 @@ TEST_P(PackedGap, EachFrameThatEitherInputHasWholeIsExportedOnce) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(, PackedGap, ::testing::Values("aac", "mp2", "ac3", "libopus"),
+INSTANTIATE_TEST_SUITE_P(, PackedGap, ::testing::Values("aac", "mp2", "ac3", "libopus", "latm", "dts"),
                          [](const auto& each) { return each.param; });
 
 }  // namespace

@@ -17,6 +17,7 @@ constexpr std::size_t kHeldUnits = 2048;
 double rounding_of(const Remux::Unit& unit) {
   std::vector frames{read_adts_header(unit.bytes)};
   if (frames[0].state != AudioFrameHeader::State::kValid) frames = whole_frames_in(unit.bytes);
+  std::erase_if(frames, [](const AudioFrameHeader& each) { return each.sample_rate == 0; });
   double sum = 0;
   for (const AudioFrameHeader& each : frames)
     sum += static_cast<double>(each.ticks() * each.sample_rate - each.samples * kTsTicksPerSecond) /

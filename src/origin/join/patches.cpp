@@ -99,9 +99,11 @@ class Comparison {
     const auto precedes_gap = [&](const Unit& each, Units all) {
       return &each == &all.back() || !goes_on(each, (&each)[1]);
     };
+    const auto [own_rest, other_rest] = std::ranges::mismatch(unit.bytes, whole.bytes);
+    const bool is_cut_short = own_rest == unit.bytes.end() && (unit.overruns || !whole.overruns);
+    const bool has_anothers_end = other_rest == whole.bytes.end() && unit.overruns && !whole.overruns;
     return unit.damaged || (precedes_gap(unit, ours_.track.units) &&
-                            (!precedes_gap(whole, theirs_.track.units) ||
-                             std::ranges::mismatch(unit.bytes, whole.bytes).in1 == unit.bytes.end()));
+                            (!precedes_gap(whole, theirs_.track.units) || is_cut_short || has_anothers_end));
   }
 
   // After such a loss, the end of a later PES packet passes for that of an earlier one, and gets its time.

@@ -7,10 +7,11 @@ namespace mixcast::joiner {
 namespace {
 
 // The reader has left these codecs' PES packets in one piece.
-void append_frames(SideUnits::Unit pes, std::vector<SideUnits::Unit>& units) {
+void append_frames(SideUnits::Unit pes, const AudioFrameHeader& latm, std::vector<SideUnits::Unit>& units) {
   const Bytes payload = pes.bytes;
   ByteView rest = payload;
-  for (const AudioFrameHeader& header : whole_frames_in(payload)) {
+  for (const AudioFrameHeader& header : whole_frames_in(payload, latm)) {
+    if (header.sample_rate == 0) break;
     SideUnits::Unit& frame = units.emplace_back(pes);
     frame.bytes.resize(header.size);
     frame.duration = header.ticks();
@@ -21,6 +22,19 @@ void append_frames(SideUnits::Unit pes, std::vector<SideUnits::Unit>& units) {
     for (std::int64_t* time : {&pes.pts, &pes.dts, &pes.time}) *time += frame.duration;
   }
   if (!rest.empty() && !pes.damaged) units.push_back(std::move(pes));
+}
+
+std::vector<SideUnits::Unit> frames_of(std::vector<SideUnits::Unit> packets) {
+  std::optional<AudioFrameHeader> first;
+  for (auto each = packets.begin(); !first && each != packets.end(); ++each)
+    first = latm_config_in(each->bytes);
+  AudioFrameHeader latm = first.value_or(AudioFrameHeader{});
+  std::vector<SideUnits::Unit> frames;
+  for (SideUnits::Unit& pes : packets) {
+    latm = latm_config_in(pes.bytes).value_or(latm);
+    append_frames(std::move(pes), latm, frames);
+  }
+  return frames;
 }
 
 }  // namespace
@@ -52,6 +66,9 @@ void SideUnits::finish() {
   std::vector<AccessUnit> last = reader_.flush();
   for (AccessUnit& unit : last) unit.damaged |= unit.has_slice;
   take(std::move(last));
+  for (auto& [pid, track] : tracks_) {
+    if (!track.is_video) track.units = frames_of(std::move(track.units));
+  }
 }
 
 std::optional<std::int64_t> SideUnits::shot_of(const Unit& unit) const {
@@ -67,18 +84,21 @@ bool SideUnits::has_come_to_its_end(const AccessUnit& picture) const {
          std::ranges::none_of(std::span{picture.fragments}.subspan(1), follows_gap);
 }
 
+bool SideUnits::overruns(const AccessUnit& picture) const {
+  return std::ranges::adjacent_find(picture.fragments, [&](const Fragment& one, const Fragment& next) {
+           return contexts_[place_of(one.packet)].is_stuffed && next.pes_packet == one.pes_packet;
+         }) != picture.fragments.end();
+}
+
 void SideUnits::take(std::vector<AccessUnit> units) {
   for (AccessUnit& unit : units) {
     const auto track = tracks_.find(unit.pid);
     if (track == tracks_.end() || unit.fragments.empty()) continue;
     const Context& context = contexts_[place_of(unit.pes_packet())];
     unit.time = unit.dts + context.shift;
-    if (track->second.is_video) {
-      unit.damaged = unit.damaged && !has_come_to_its_end(unit);
-      track->second.units.push_back({std::move(unit), context.picture});
-    } else {
-      append_frames({std::move(unit), context.picture}, track->second.units);
-    }
+    if (track->second.is_video) unit.damaged = unit.damaged && !has_come_to_its_end(unit);
+    const bool is_overrun = track->second.is_video && overruns(unit);
+    track->second.units.push_back({std::move(unit), context.picture, is_overrun});
   }
 }
 

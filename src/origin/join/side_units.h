@@ -12,6 +12,7 @@ class SideUnits {
  public:
   struct Unit : AccessUnit {
     std::int64_t picture = 0;  // So many pictures of the main video have begun before it.
+    bool overruns = false;     // Bytes follow its PES packet's stuffing, as after a loss of 16 packets.
   };
   struct Track {
     std::vector<Unit> units;  // The `time` of each is its DTS plus its packet's shift.
@@ -43,6 +44,7 @@ class SideUnits {
 
   void take(std::vector<AccessUnit> units);
   [[nodiscard]] bool has_come_to_its_end(const AccessUnit& picture) const;
+  [[nodiscard]] bool overruns(const AccessUnit& picture) const;
 
   StreamReader reader_;
   PacketIndex table_packets_ = 0;
