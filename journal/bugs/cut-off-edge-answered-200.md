@@ -9,6 +9,6 @@
 **Fix:** `FeedWatch` asks the trackers and other edges for the newest segment while no video comes. A server is cut off if that number keeps rising, or if it knows other edges and all hosts are silent.
 
 Two simpler rules were rejected by reading. "No video for 3 s" would end every HLS player at an encoder's reconnect. "No tracker answers" would empty all edges at once when a lone origin restarts.
-With one edge, a restart and a cut leave the same evidence. There only new streams are refused, and the playlist stands still. A first version refused it after 30 s, or after 3 s with two trackers. A retest showed that FFmpeg then quit for good whenever the origins restarted. The simulator's edges do not ask.
+With one edge, a restart and a cut leave the same evidence. There new streams and new HLS players are refused. For an address that plays already, a CDN's too, the playlist stands still. A first version refused it after 30 s, or after 3 s with two trackers. A retest showed that FFmpeg then quit for good whenever the origins restarted. The simulator's edges do not ask.
 
-**Test:** `product.edge_cut_off`, `relay.ServerWithoutVideo.*`.
+**Test:** `product.edge_cut_off`, `relay.ServerWithoutVideo.*`, `relay.EventsAtAServer.AServerThatHearsNobody…`.

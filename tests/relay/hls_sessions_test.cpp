@@ -115,24 +115,6 @@ TEST(HlsSessions, TwoPlayersThatFetchRightAfterEachShowingGetLittleMoreThanOne) 
   EXPECT_NEAR(served, 690, 5);
 }
 
-TEST(HlsSessions, AnyServerWithTheKeyServesAFolderButOnlyToItsSite) {
-  std::array servers{HlsSessions{{}}, HlsSessions{{}}, HlsSessions{{1}}};
-  const Address home = Address::v4(1, 0);
-  const std::string folder = servers[0].open(EventTime{1h}, {"ada", EventTime{2h}}, home).value();
-  EXPECT_FALSE(servers[2].use(EventTime{1h}, folder, "live.m3u8", home));
-  EXPECT_FALSE(servers[1].use(EventTime{1h}, folder, "live.m3u8", Address::v4(2, 0)));
-  EXPECT_FALSE(servers[1].use(EventTime{2h}, folder, "live.m3u8", home));
-  for (std::size_t at = 0; at < folder.size(); ++at) {
-    std::string forged = folder;
-    forged[at] ^= 1;
-    EXPECT_FALSE(servers[1].use(EventTime{1h}, forged, "live.m3u8", home));
-  }
-  const ticket::Ticket there = servers[1].use(EventTime{1h}, folder, "live.m3u8", home).value();
-  EXPECT_EQ(there.seat, "ada");
-  EXPECT_EQ(there.expires, EventTime{2h});
-  EXPECT_EQ(there.holder, servers[0].use(EventTime{1h}, folder, "live.m3u8", home).value().holder);
-}
-
 TEST(HlsSessions, OnlyAPlayerThatTakesEveryChunkAtAServerStaysThere) {
   for (const std::uint32_t step : {1, 2}) {
     HlsSessions sessions{{}};

@@ -80,6 +80,19 @@ TEST_F(EventsAtAServer, HlsOutlastsARestartButNotAnEndThatTheEdgeHasMissed) {
   EXPECT_EQ(hls("/live.m3u8"), 200);
 }
 
+TEST_F(EventsAtAServer, AServerThatHearsNobodyGivesItsStalePlaylistOnlyToThoseWhoPlayIt) {
+  announce({.first_segment = 100});
+  play(100, 106);
+  ASSERT_EQ(hls("/live.m3u8"), 200);
+  const http::Request newcomer{.from = Address::v4(2, 1), .path = "/live.m3u8"};
+  site.set_outage(Outage::kUnknown);
+  EXPECT_EQ(site.serve_hls(newcomer).status, 503);
+  EXPECT_EQ(site.serve_hls(newcomer).cache, "no-store");
+  EXPECT_EQ(hls("/live.m3u8"), 200);
+  site.set_outage(Outage::kNone);
+  EXPECT_EQ(site.serve_hls(newcomer).status, 200);
+}
+
 TEST_F(EventsAtAServer, AStandbyAndADrainedEdgeHaveNoPlaylist) {
   announce({.first_segment = 100});
   play(100, 106);

@@ -233,6 +233,13 @@ TEST_F(HttpStream, AStreamKeepsItsSeatWhenTheSecretsChange) {
   EXPECT_FALSE(first->ended);
 }
 
+TEST_F(HttpStream, AnotherIssuerEndsTheStreamsOfTheLastOnesTickets) {
+  const auto client = open(require_tickets(1h));
+  const auto secrets = ticket::Secrets::of_event(real_crypto(), kKey, real_crypto().event_key({9}).channel);
+  site_.set_event(EventState{.beacon = {{.tickets = secrets.public_keys()}}, .secrets = secrets});
+  EXPECT_TRUE(client->ended);
+}
+
 TEST_F(HttpStream, AViewerThatFindsItFullLeavesNoSeatBehind) {
   const std::string ticket = require_tickets(1h);
   site_.door().set_trackers({Address::loopback(1)});

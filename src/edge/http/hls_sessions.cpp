@@ -11,7 +11,8 @@ namespace {
 using ticket::Flaw;
 
 constexpr std::size_t kSecretDigits = 24;
-constexpr std::size_t kFolderDigits = kSecretDigits + 12;  // What follows is for other servers.
+constexpr std::size_t kFolderDigits = kSecretDigits + 12;       // The token follows.
+constexpr std::int64_t kLatestShownMs = std::int64_t{1} << 47;  // Later showings must fit into the digits.
 constexpr std::size_t kChunksRemembered = 64;
 constexpr int kChunksOfAStart = 6;  // Three of video, and three of audio.
 constexpr std::size_t kChunksWeighed = 12;
@@ -24,6 +25,11 @@ std::uint64_t take_hex(std::string_view& text, std::size_t digits) {
   return value;
 }
 
+std::int64_t shown_ms_of(std::string_view folder) {
+  folder.remove_prefix(kSecretDigits);
+  return static_cast<std::int64_t>(take_hex(folder, kFolderDigits - kSecretDigits));
+}
+
 }  // namespace
 
 std::string HlsSessions::Session::folder() const { return fmt::format("{}{:012x}", secret, shown_ms); }
@@ -34,6 +40,7 @@ bool HlsSessions::Session::follow(EventTime now, const Address& to) {
   if (site == to) return true;
   if (now < next_move) return false;
   site = to;
+  former_claimant = std::exchange(claimant, to);
   next_move = now + kIdle;
   return true;
 }
@@ -62,8 +69,9 @@ bool HlsSessions::make_room(EventTime now, const std::string& seat) {
   return true;
 }
 
-std::string HlsSessions::mac_of(std::string_view text, const Address& site) const {
-  const std::string message = fmt::format("{} {}", site.to_string(), text);
+std::string HlsSessions::secret_for(const ticket::Ticket& ticket, const Address& site) const {
+  const std::string message = fmt::format("{} holder {} of {}", site.to_string(),
+                                          tracking::holder_of(real_crypto(), ticket, site), ticket.seat);
   return to_hex(real_crypto().hmac(real_crypto().derive(key_, "hls folders"), bytes_of(message)))
       .substr(0, kSecretDigits);
 }
@@ -77,11 +85,11 @@ HlsSessions::Session* HlsSessions::enter(EventTime now, const ticket::Ticket& ti
     if (!is_new && site != session.site && site != session.opener && now - session.used < kIdle)
       return nullptr;
     seats_.erase(session.secret);
-    const std::uint64_t holder = tracking::holder_of(real_crypto(), ticket, site);
-    session = {.secret = mac_of(fmt::format("holder {} of {}", holder, ticket.seat), site),
+    session = {.secret = secret_for(ticket, site),
                .shown_ms = session.shown_ms,
                .opener = site,
-               .site = site};
+               .site = site,
+               .claimant = site};
     seats_[session.secret] = ticket.seat;
   }
   session.ticket = ticket;
@@ -90,32 +98,35 @@ HlsSessions::Session* HlsSessions::enter(EventTime now, const ticket::Ticket& ti
 }
 
 tl::expected<std::string, Flaw> HlsSessions::open(EventTime now, const ticket::Ticket& ticket,
-                                                  const Address& site) {
+                                                  const Address& site, std::string_view token) {
   Session* session = enter(now, ticket, site);
   if (session == nullptr) return tl::unexpected{Flaw::kInUse};
   session->shown_ms = std::max(session->shown_ms + 1, now.time_since_epoch() / 1ms);
-  const std::string folder =
-      fmt::format("{}{:016x}{:d}{:016x}{}", session->folder(), ticket.expires.time_since_epoch().count(),
-                  ticket.holder.has_value(), ticket.holder.value_or(0), to_hex(bytes_of(ticket.seat)));
-  return folder + mac_of(folder, site);
+  return session->folder() + to_hex(bytes_of(token));
 }
 
-// It counts as a showing of the ticket at the time when the folder was made.
-void HlsSessions::take_up(EventTime now, std::string_view folder, const Address& site) {
-  if (folder.size() <= kFolderDigits + kSecretDigits) return;
-  std::string_view rest = folder.substr(0, folder.size() - kSecretDigits);
-  if (!folder.ends_with(mac_of(rest, site))) return;
-  rest.remove_prefix(kSecretDigits);
-  const auto shown_ms = static_cast<std::int64_t>(take_hex(rest, kFolderDigits - kSecretDigits));
-  ticket::Ticket ticket{.expires = EventTime{Duration{take_hex(rest, 16)}}};
-  const bool names_holder = take_hex(rest, 1) != 0;
-  if (const std::uint64_t holder = take_hex(rest, 16); names_holder) ticket.holder = holder;
-  while (!rest.empty()) ticket.seat += static_cast<char>(take_hex(rest, 2));
+std::optional<std::string> HlsSessions::new_token_in(std::string_view folder) const {
+  if (folder.size() <= kFolderDigits) return std::nullopt;
+  const auto seat = seats_.find(folder.substr(0, kSecretDigits));
+  if (seat != seats_.end() && sessions_.at(seat->second).shown_ms >= shown_ms_of(folder)) return std::nullopt;
+  std::string token;
+  for (folder.remove_prefix(kFolderDigits); !folder.empty();) token += static_cast<char>(take_hex(folder, 2));
+  return token;
+}
+
+// It counts as a showing of the ticket at the time when the folder was made. Only the ticket is authentic.
+void HlsSessions::take_up(EventTime now, std::string_view folder, const ticket::Ticket& ticket,
+                          const Address& site) {
+  const std::string_view secret = folder.substr(0, kSecretDigits);
+  if (const auto seat = seats_.find(secret); seat != seats_.end() && seat->second != ticket.seat) return;
+  const std::int64_t shown_ms = shown_ms_of(folder);
+  if (shown_ms >= kLatestShownMs) return;
   const auto known = sessions_.find(ticket.seat);
   if (known != sessions_.end() && known->second.shown_ms >= shown_ms) return;
-  if (now >= ticket.expires || !make_room(now, ticket.seat)) return;
+  if (!make_room(now, ticket.seat)) return;
   if (Session* session = enter(now, ticket, site)) {
-    seats_.erase(std::exchange(session->secret, folder.substr(0, kSecretDigits)));
+    session->may_have_moved = secret != secret_for(ticket, site);
+    seats_.erase(std::exchange(session->secret, secret));
     seats_[session->secret] = ticket.seat;
     session->shown_ms = shown_ms;
   }
@@ -123,7 +134,6 @@ void HlsSessions::take_up(EventTime now, std::string_view folder, const Address&
 
 tl::expected<ticket::Ticket, Flaw> HlsSessions::use(EventTime now, std::string_view folder,
                                                     std::string_view file, const Address& site) {
-  take_up(now, folder, site);
   folder = folder.substr(0, kFolderDigits);
   const auto seat = seats_.find(folder.substr(0, kSecretDigits));
   if (seat == seats_.end()) return tl::unexpected{Flaw::kMissing};
@@ -135,7 +145,7 @@ tl::expected<ticket::Ticket, Flaw> HlsSessions::use(EventTime now, std::string_v
   if (!for_playlist && !session.take_chunk(now, folder, file)) return tl::unexpected{Flaw::kInUse};
   session.used = now;
   ticket::Ticket held = session.ticket;
-  held.holder = tracking::holder_of(real_crypto(), held, session.opener);
+  held.holder = tracking::holder_of(real_crypto(), held, session.claimant);
   return held;
 }
 
@@ -153,6 +163,20 @@ bool HlsSessions::plays_only_here(EventTime now, const std::string& seat) const 
          5 * taken.size() > 4 * (std::size_t{*taken.rbegin() - *taken.begin()} + 1);
 }
 
-void HlsSessions::give_up(const std::string& seat) { sessions_.at(seat).used -= kIdle; }
+// A player that was served here before it moved can go on under its former name.
+bool HlsSessions::note_refusal(const std::string& seat) {
+  Session& session = sessions_.at(seat);
+  if (const auto former = std::exchange(session.former_claimant, std::nullopt)) {
+    session.claimant = *former;
+    return true;
+  }
+  session.used -= kIdle;
+  return session.may_have_moved;
+}
+
+void HlsSessions::clear() {
+  sessions_.clear();
+  seats_.clear();
+}
 
 }  // namespace mixcast

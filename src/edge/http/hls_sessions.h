@@ -17,8 +17,8 @@ namespace mixcast {
 // So each showing gets a new folder, and only the newest has playlists. The earlier ones keep the chunks that
 // no other folder has served: one player takes a chunk once, and two take it twice.
 //
-// A folder's name vouches for its ticket and its site. So any server with the same key takes the session up,
-// as when one host name leads to several edges, or an edge has restarted.
+// A folder's name holds its ticket. So any server can take the session up, as when one host name leads to
+// several edges, or an edge has restarted.
 class HlsSessions {
  public:
   // A player asks for the playlist at least once a chunk.
@@ -31,17 +31,23 @@ class HlsSessions {
 
   // Whether that seat can have a session. The one that has been idle longest gives way.
   [[nodiscard]] bool make_room(EventTime now, const std::string& seat);
-  // Returns the folder.
+  // Returns the folder. `token` is the ticket as it was shown.
   [[nodiscard]] tl::expected<std::string, ticket::Flaw> open(EventTime now, const ticket::Ticket& ticket,
-                                                             const Address& site);
+                                                             const Address& site,
+                                                             std::string_view token = {});
+  // The token in a folder that is new to this server, or else nothing. If it is good, call take_up().
+  [[nodiscard]] std::optional<std::string> new_token_in(std::string_view folder) const;
+  void take_up(EventTime now, std::string_view folder, const ticket::Ticket& ticket, const Address& site);
   // The session's ticket, always with a holder.
   [[nodiscard]] tl::expected<ticket::Ticket, ticket::Flaw> use(EventTime now, std::string_view folder,
                                                                std::string_view file, const Address& site);
   // Whether its player takes nearly every chunk here. If it did at two servers, it would be two players.
   void note_chunk(EventTime now, const std::string& seat, std::uint32_t sequence);
   [[nodiscard]] bool plays_only_here(EventTime now, const std::string& seat) const;
-  // Its holder was refused, and must not keep the true one out.
-  void give_up(const std::string& seat);
+  // Its holder was refused, and must not keep the true one out. Returns whether it may yet get in: if it has
+  // moved, the claim in its way may be its own at another server.
+  [[nodiscard]] bool note_refusal(const std::string& seat);
+  void clear();
 
  private:
   struct Session {
@@ -50,6 +56,9 @@ class HlsSessions {
     std::int64_t shown_ms = 0;  // When the newest was made. It always rises.
     Address opener;
     Address site;
+    Address claimant;  // The site that stands for the holder, if the ticket names none.
+    std::optional<Address> former_claimant;
+    bool may_have_moved = false;  // Before it came to this server.
     EventTime next_move;
     EventTime used;
     std::vector<std::pair<std::size_t, std::size_t>>
@@ -65,8 +74,7 @@ class HlsSessions {
 
   // Null if another site has the seat.
   [[nodiscard]] Session* enter(EventTime now, const ticket::Ticket& ticket, const Address& site);
-  void take_up(EventTime now, std::string_view folder, const Address& site);
-  [[nodiscard]] std::string mac_of(std::string_view text, const Address& site) const;
+  [[nodiscard]] std::string secret_for(const ticket::Ticket& ticket, const Address& site) const;
 
   Seed key_;
   std::map<std::string, Session> sessions_;                // By seat.

@@ -1,5 +1,6 @@
 #include "edge/http/hls_site.h"
 
+#include "edge/tracker/seat_registry.h"
 #include "host/event_link.h"
 #include "protocol/ticket/jwt.h"
 
@@ -10,9 +11,22 @@ using ticket::Flaw;
 
 constexpr std::string_view kTicketOption = "ticket=";
 constexpr std::size_t kMostPlayers = 100'000;
+// By then, a server that the player has left holds its seat no more.
+constexpr Duration kSeatWait = tracking::kSeatLease + 5s;
 
 http::Response refusal(Flaw flaw) { return {.status = 403, .body = fmt::format("{}\n", reason_for(flaw))}; }
 http::Response unavailable(std::string_view why) { return {.status = 503, .body = fmt::format("{}\n", why)}; }
+
+// Some players give up at the first refusal.
+http::Response held(http::Response response, Duration longest, Duration recheck = 250ms) {
+  response.hold = longest;
+  response.recheck = recheck;
+  return response;
+}
+
+http::Response no_issuer() {
+  return held(unavailable("this relay has not joined, or its own ticket is not a relay's"), 2s);
+}
 
 http::Response answer_with(const std::optional<std::string>& playlist) {
   if (!playlist) return unavailable("no video yet");
@@ -36,6 +50,11 @@ void HlsSite::add(Instant now, const Body& piece) {
   if (piece.rung() == kWholeStream && piece.header().size == 0) end_ = piece.header().id;
   ladder_.add(now, piece);
   ladder_.join(hls_);
+}
+
+void HlsSite::set_entry(const EntryRule& entry) {
+  entry_ = entry;
+  if (entry.issuer && std::exchange(sessions_issuer_, entry.issuer) != entry.issuer) sessions_.clear();
 }
 
 // A cache in front may keep only an open event's video.
@@ -64,6 +83,8 @@ http::Response HlsSite::route(Instant host_time, EventTime now, const http::Requ
   const std::size_t slash = path.find('/');
   if (slash == std::string_view::npos) return refusal(Flaw::kMissing);
   const std::string_view file = path.substr(slash + 1);
+  if (const auto known = take_up(host_time, now, path.substr(0, slash), request.from); !known)
+    return known.error();
   const auto ticket = sessions_.use(now, path.substr(0, slash), file, site_of({request.from.ip}));
   if (!ticket) return refusal(ticket.error());
   if (const Hls* stream = stream_at(file); stream != nullptr && stream->find(file_of(file)) != nullptr)
@@ -73,24 +94,37 @@ http::Response HlsSite::route(Instant host_time, EventTime now, const http::Requ
   const Standing standing =
       holds_ ? holds_(*ticket, host_time + HlsSessions::kIdle, use) : Standing::kGranted;
   if (standing == Standing::kRefused) {
-    sessions_.give_up(ticket->seat);
-    return refusal(Flaw::kInUse);
+    const bool may_get_in = sessions_.note_refusal(ticket->seat);
+    return may_get_in ? held(refusal(Flaw::kInUse), kSeatWait) : refusal(Flaw::kInUse);
   }
   // A chunk cannot be taken back, so the trackers answer first.
   if (standing != Standing::kGranted)
-    return {.status = 503, .body = "the ticket is being checked\n", .hold = 2s, .recheck = 50ms};
+    return held(unavailable("the ticket is being checked"), kSeatWait, 50ms);
   return serve(host_time, file, {request.from.ip});
 }
 
+tl::expected<void, http::Response> HlsSite::take_up(Instant host_time, EventTime now, std::string_view folder,
+                                                    const Address& from) {
+  const auto token = sessions_.new_token_in(folder);
+  if (!token) return {};
+  if (!entry_.issuer) return tl::unexpected{no_issuer()};
+  if (!checks_.take(host_time, from))
+    return tl::unexpected{held(unavailable("too many tickets at once"), kSeatWait)};
+  const auto ticket = ticket::read_ticket(real_crypto(), *entry_.issuer, channel_, *token, now);
+  if (!ticket) return tl::unexpected{refusal(ticket.error())};
+  sessions_.take_up(now, folder, *ticket, site_of({from.ip}));
+  return {};
+}
+
 http::Response HlsSite::open_session(EventTime now, const http::Request& request) {
-  if (!entry_.issuer) return unavailable("this relay has not joined, or its own ticket is not a relay's");
+  if (!entry_.issuer) return no_issuer();
   const std::string token = percent_decoded(option_in(request.query, kTicketOption));
   if (token.empty()) return refusal(Flaw::kMissing);
   const auto ticket = ticket::read_ticket(real_crypto(), *entry_.issuer, channel_, token, now);
   if (!ticket) return refusal(ticket.error());
 
   if (!sessions_.make_room(now, ticket->seat)) return unavailable("this relay is full");
-  const auto folder = sessions_.open(now, *ticket, site_of({request.from.ip}));
+  const auto folder = sessions_.open(now, *ticket, site_of({request.from.ip}), token);
   if (!folder) return refusal(folder.error());
   return {.status = 302, .location = fmt::format("{}/{}", *folder, kHlsPlaylistName)};
 }

@@ -19,10 +19,10 @@ class HlsSite {
   // A server plays only one rung, so a ladder comes as verified pieces.
   void add(Instant now, const Body& piece);
   void set_ladder(const Ladder& ladder, SegmentId run = 0) { ladder_.set_ladder(ladder, run); }
-  // With those, it serves the sessions that other servers have opened.
+  // With those, it names a session as other servers do.
   void set_secrets(const ticket::Secrets& secrets) { sessions_.set_key(secrets.envelopes()); }
-  // Until this is known, nobody is served.
-  void set_entry(const EntryRule& entry) { entry_ = entry; }
+  // Until this is known, nobody is served. Another issuer ends all sessions.
+  void set_entry(const EntryRule& entry);
   // `holds` claims a session's seat at the event's other servers until that time.
   using Standing = tracking::Door::Standing;
   using SeatCheck =
@@ -34,6 +34,8 @@ class HlsSite {
 
  private:
   [[nodiscard]] http::Response route(Instant host_time, EventTime now, const http::Request& request);
+  [[nodiscard]] tl::expected<void, http::Response> take_up(Instant host_time, EventTime now,
+                                                           std::string_view folder, const Address& from);
   [[nodiscard]] http::Response open_session(EventTime now, const http::Request& request);
   [[nodiscard]] http::Response serve(Instant now, std::string_view name, const Address& player);
   [[nodiscard]] http::Response serve_playlist(Instant now, std::string_view name, const Address& player);
@@ -49,6 +51,7 @@ class HlsSite {
   Instant swept_ = kLongAgo;
   Instant last_served_ = kLongAgo;
   EntryRule entry_;
+  std::optional<Key> sessions_issuer_;
   SeatCheck holds_;
   HlsSessions sessions_;
   FairRate checks_{1000, 100ms, 100};  // Of tickets. They take a tenth of the server's thread.

@@ -139,7 +139,9 @@ http::Response PageSite::serve_hls(const http::Request& request) {
   if (request.path.ends_with(kHlsPlaylistName) ? !event_ || hls_is_stale_
                                                : !event_ && request.path.ends_with(".ts"))
     return {.status = 503, .body = "this server has no live video\n", .cache = "no-store"};
-  if (outage_ == Outage::kCutOff && request.path.ends_with(kHlsPlaylistName)) {
+  // The origins may only be restarting, and a player that is refused would not come back.
+  const bool waits = outage_ == Outage::kUnknown && hls_players_.contains({request.from.ip});
+  if (outage_ != Outage::kNone && !waits && request.path.ends_with(kHlsPlaylistName)) {
     // Some players give up at the first refusal, and the video may be back in a moment.
     return {.status = 503,
             .body = "this server gets no video from the origin\n",

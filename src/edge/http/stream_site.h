@@ -141,6 +141,7 @@ class StreamSite {
   FairTable<ClientId> sites_{SIZE_MAX};
   std::map<std::uint64_t, ClientId> seats_;
   ticket::PublicKeys keys_;  // Of the secrets that tag those seats.
+  Key issuer_{};             // Of the clients' tickets.
   tracking::Door door_;
   FairRate ticket_checks_{5000, 100ms, 1000};  // They take a third of a core at most.
   FairRate backlogs_{1, 3s};  // In bytes. Otherwise a client that kept starting would draw many streams.
