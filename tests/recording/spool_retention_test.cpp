@@ -197,6 +197,23 @@ TEST_F(Spool, AnExportFailsIfItCannotReadHowFarASpoolWasSynced) {
   EXPECT_THAT(holes({}), ::testing::Contains(::testing::HasSubstr("cannot read")));
 }
 
+TEST_F(Spool, APairWithManySeamsKeepsToItsAllowance) {
+  constexpr std::uint64_t kAllowed = 700'000;
+  const Retention retention{.keep_bytes = kAllowed};
+  start(false, retention);
+  read(show, 0, 600);
+  sweep();
+  for (int from = 0; from < 600; from += 10) store(from, from + 10);
+  ASSERT_TRUE(prune_archive(folder, kAllowed, Zeros::kLeaveOut));
+  for (Thinner thinner{folder, retention, disk}; thinner.step();) continue;
+  std::uint64_t bytes = 0;
+  const Recording stored = Recording::open(folder).value();
+  for (const Clip& clip : stored.clips()) bytes += clip.size;
+  for (const Path& file : files()) bytes += size_of(file);
+  EXPECT_LE(bytes, 2 * kAllowed * 17 / 16 + size_of(files().at(0)));
+  known_issue([&] { EXPECT_LE(bytes, kAllowed * 17 / 16); });
+}
+
 TEST_F(Spool, InputNearASeamIsNoMereRepeat) {
   show = film({}, 1500);
   const auto part = [&](int from, int to, Term term, SegmentId previous = 0) {
