@@ -2,6 +2,7 @@
 
 #include "base/random.h"
 #include "media/restamp.h"
+#include "origin/join/gap_cut.h"
 #include "tests/join/servers.h"
 #include "tests/join/studio.h"
 
@@ -113,6 +114,47 @@ TEST(GapJoin, SoundFromBehindALongGapKeepsItsPlace) {
     const auto sent = units_by_pid(without(show, gaps[0], gaps[3]))[kSoundPid];
     EXPECT_TRUE(got == sent) << got.size() << " of " << sent.size();
   }
+}
+
+// Each line is down for longer than a seam's surroundings last, and one fails just before the other is back.
+// As by RTMP, a new connection's timestamps begin anew.
+TEST(GapJoin, LongOutagesThatBarelyOverlapAreALossAndNoDoubt) {
+  const std::vector<Cut> cuts = cuts_of(ladder("-t 24 -pes_payload_size 0"));
+  ASSERT_GE(cuts.size(), 580);
+  std::vector<Segment> parts;
+  const auto clip = [&](int from, int to, int connected) {
+    Segment& part = parts.emplace_back();
+    part.id = std::ssize(parts);
+    part.media = bytes_of(std::span{cuts}.first(to).subspan(from));
+    for (std::size_t at = 0; at < part.media.size(); at += kTsPacketBytes)
+      shift_timestamps(ByteSpan{part.media}.subspan(at, kTsPacketBytes),
+                       -connected * kTsTicksPerSecond / kGop);
+    return Clip::all_of(part, 0);
+  };
+  const Clip stopping = clip(150, 292, 0);
+  Clip resuming = clip(300, 430, 300);
+  resuming.seam = std::make_shared<const Seam>(
+      Seam{{stopping}, {clip(450, 580, 450)}, {clip(0, 130, 0)}, {resuming}, 6 * kTsTicksPerSecond});
+  const auto read = [&](const Clip& each) { return parts[each.segment - 1]; };
+  Bytes stream;
+  joiner::Stitcher stitcher{joiner::Stamps::kAsRead, read, [&](const Segment& each) {
+                              stream.insert(stream.end(), each.media.begin(), each.media.end());
+                              return Result<>{};
+                            }};
+  ASSERT_TRUE(stitcher.add(stopping, read(stopping)) && stitcher.add(resuming, read(resuming)) &&
+              stitcher.finish());
+  EXPECT_TRUE(stitcher.unproved().empty());
+  EXPECT_FALSE(stitcher.losses().empty());
+  EXPECT_TRUE(units_by_pid(stream) == units_by_pid(join({read(stopping).media, read(resuming).media})));
+}
+
+TEST(GapJoin, InputsThatOverlapOrGoOnDoNotOnlyMeet) {
+  const std::vector<Cut> cuts = cuts_of(ladder("-t 10 -pes_payload_size 0"));
+  const auto frames = [&](int from, int to) { return bytes_of(std::span{cuts}.first(to).subspan(from)); };
+  EXPECT_TRUE(joiner::only_meets(kSoundPid, {frames(0, 111)}, {{}, frames(120, 240)}));
+  EXPECT_FALSE(joiner::only_meets(kSoundPid, {frames(0, 111)}, {{}, frames(90, 240)}));
+  EXPECT_FALSE(joiner::only_meets(kSoundPid, {frames(0, 111), frames(111, 240)}, {{}, frames(120, 240)}));
+  EXPECT_FALSE(joiner::only_meets(kSoundPid, {frames(0, 111)}, {frames(114, 120), frames(120, 240)}));
 }
 
 // An earlier seam has let the old input begin behind the gap. What lies before that is another muxer's.

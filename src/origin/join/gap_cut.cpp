@@ -62,6 +62,14 @@ std::vector<std::int64_t> find_edge(ByteView in, ByteView of, bool last) {
   return places;
 }
 
+// Whether one input resumes before the other stops.
+bool overlap(const SeamTrack& one, Run stopping, const SeamTrack& other, Run resuming) {
+  const ByteView earlier = bytes_of(one, stopping);
+  const ByteView later = bytes_of(other, resuming);
+  return !find_edge(earlier, later, false).empty() ||
+         !find_edge(later, earlier.last(std::min(earlier.size(), kFewestCompared)), true).empty();
+}
+
 class Gap {
  public:
   Gap(SeamTrack& old, Sides ours, SeamTrack& next, Sides theirs, std::int64_t offset)
@@ -96,14 +104,6 @@ class Gap {
     const auto here = find_edge(bytes_of(next_, theirs), bytes_of(old_, ours), by_ends);
     if (std::max(there.size(), here.size()) != 1) return std::nullopt;
     return ours.front().begin - theirs.front().begin + (there.empty() ? -here[0] : there[0]);
-  }
-
-  // Whether one input resumes before the other stops.
-  static bool overlap(const SeamTrack& one, Run stopping, const SeamTrack& other, Run resuming) {
-    const ByteView earlier = bytes_of(one, stopping);
-    const ByteView later = bytes_of(other, resuming);
-    return !find_edge(earlier, later, false).empty() ||
-           !find_edge(later, earlier.last(std::min(earlier.size(), kFewestCompared)), true).empty();
   }
 
   // The old input has more behind the gap too, up to its byte `resumed`.
@@ -148,6 +148,14 @@ bool resumes_at_seam(int pid, Surroundings input) {
   const SeamTrack track{pid, input};
   const std::size_t begun = track.begun();
   return begun < track.all.size() && (begun == 0 || breaks_after(track, begun - 1, track.usual_step()));
+}
+
+bool only_meets(int pid, Surroundings old_input, Surroundings new_input) {
+  const SeamTrack old{pid, old_input};
+  const SeamTrack next{pid, new_input};
+  return (old.begun() == old.all.size() || resumes_at_seam(pid, old_input)) &&
+         resumes_at_seam(pid, new_input) &&
+         !overlap(old, Run{old.all}.first(old.begun()), next, Run{next.all}.subspan(next.begun()));
 }
 
 std::optional<AudioCut> cut_at_gap(SeamTrack& old, SeamTrack& next, std::int64_t offset) {

@@ -50,6 +50,9 @@ void Stitcher::cut_tracks(Surroundings old_input, Surroundings new_input, std::i
     AudioCut cut = cut_audio(pid, old_input, new_input, offset, written[pid], at_gap);
     if (cut.verdict == AudioCut::Verdict::kUnproved)
       cut = cut_rung(pid, old_input, new_input, offset, written[pid]).value_or(cut);
+    if (cut.verdict == AudioCut::Verdict::kUnproved && at_gap &&
+        only_meets(video->pid, old_input, new_input) && only_meets(pid, old_input, new_input))
+      cut.verdict = AudioCut::Verdict::kLostInBoth;
     if (cut.verdict == AudioCut::Verdict::kUnproved) unproved_.insert(held_.back().born);
     if (cut.verdict == AudioCut::Verdict::kLostInBoth) losses_.insert(held_.back().born);
     drop_last(pid, cut.dropped);
