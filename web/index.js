@@ -123,7 +123,8 @@ function leave() {
 // Only the player's gate is kept, so that no moment is shown twice. The past keeps its place, and gets a new player.
 function considerFreshStart() {
   const { player, rewind, state } = screen;
-  const picture = player.showing ? "shown" : hls || document.hidden || EXCUSED.includes(state) ? "excused" : "missing";
+  const absence = player.picturesStopped ? "stopped" : player.audioOnly ? "awaited" : "missing";
+  const picture = player.showing ? "shown" : hls || document.hidden || EXCUSED.includes(state) ? "excused" : state === "buffering" ? absence : "missing";
   const arrivals = rewind?.arrivals ?? supply?.arrivals;
   if (!arrivals || !watchdog.isDue(performance.now(), picture, arrivals)) return;
   player.use();

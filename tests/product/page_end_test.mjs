@@ -143,12 +143,12 @@ test("a lone server that says so is not called again", () => {
 });
 
 // For `seconds`, video arrives, with a keyframe each `gopS`.
-function deliver(page, seconds, gopS = 1) {
+function deliver(page, seconds, gopS = 1, state = "live") {
   for (let second = 1; second <= seconds; ++second) {
     const { arrivals } = page.supplies.at(-1);
     ++arrivals.segments;
     if (second % gopS === 0) ++arrivals.keyframes;
-    page.pass(1, OPEN, page.state === "paused" ? "paused" : "live");
+    page.pass(1, OPEN, page.state === "paused" ? "paused" : state);
   }
 }
 
@@ -182,6 +182,36 @@ test("a page does not start afresh while it shows video, waits for a keyframe, h
   deliver(page, 30);
   assert.equal(page.supplies.length, 1);
 });
+
+test("a page that returns from the rung without video has time for a rare keyframe and its delay, but not for ever", () => {
+  const page = new Page();
+  page.screen.player.audioOnly = true;
+  deliver(page, 20, Infinity, "buffering");
+  assert.equal(page.supplies.length, 1);
+  deliver(page, 6, Infinity, "buffering");
+  assert.equal(page.supplies.length, 2);
+});
+
+test("a page whose pictures have stopped keeps its audio, unless its site says that there is video", () => {
+  const page = new Page();
+  deliver(page, 2, Infinity, "buffering");
+  page.screen.player.picturesStopped = true;
+  deliver(page, 120, Infinity, "buffering");
+  assert.equal(page.supplies.length, 1);
+  page.pass(20, { ...OPEN, on_air: true }, "buffering");
+  assert.equal(page.supplies.length, 2);
+});
+
+for (const absence of ["audioOnly", "picturesStopped"]) {
+  test(`the first picture after ${absence} has time to be shown`, () => {
+    const page = new Page();
+    page.screen.player[absence] = true;
+    deliver(page, 20, Infinity, "buffering");
+    page.screen.player[absence] = false;
+    deliver(page, 3, 1, "buffering");
+    assert.equal(page.supplies.length, 1);
+  });
+}
 
 test("a page that returns to live knows the edges at once", () => {
   const page = new Page();

@@ -106,6 +106,19 @@ test("audio that stops is noticed, and audio in batches is not taken for that", 
   assert.equal(play({ soundAt: (ms) => (ms % 1000 ? null : ms) }).reader.silent, false);
 });
 
+test("audio keeps its timestamps while the pictures have stopped, and they go on without a break", () => {
+  const { program, pictures, sounds } = demux(CLIP);
+  const [remuxer, reader, stopped] = [new Remuxer(), new FrameReader(() => true), []];
+  for (let ms = 10_000; ms < 40_000; ms += 40) {
+    const picture = ms < 15_000 || ms >= 35_000 ? [remuxer.frame({ ...pictures[1], pts: ms, dts: ms })] : [];
+    const parts = [remuxer.tables(program.video, program.audio), ...picture, remuxer.frame({ ...sounds[0], pts: ms })];
+    const frames = reader.read(Object.assign(Buffer.concat(parts), { bornAt: ms - 50_000 }));
+    if (ms > 10_000) assert.deepEqual(frames.filter(({ kind }) => kind === "sound").map(({ pts }) => pts), [ms]);
+    if (reader.picturesStopped) stopped.push(Math.round(ms / 1000));
+  }
+  assert.deepEqual([stopped[0], stopped.at(-1), reader.broken], [17, 35, false]);
+});
+
 test("timestamps that begin afresh in a rung without video end the stream too", () => {
   const { program, sounds } = demux(CLIP);
   for (const next of [1000, 60_040, 90_000]) {

@@ -102,6 +102,19 @@ story("the player's size, the base rung, the menu and a hidden tab each set the 
   assert.deepEqual(rungsOf(world), ["large", "medium", "small", "large", "audio", "large"]);
 });
 
+story("the switch points of the rung without video count as no keyframes, by either way", async (world) => {
+  world.open("a");
+  world.supply.wish = { hidden: true };
+  await world.run(6000);
+  const before = { ...world.supply.arrivals };
+  await world.run(5000);
+  world.viewer.media = (id) => Object.assign(versionOf(id, 4), { rung: 4, audioOnly: true });
+  world.viewer.playAt(1500);
+  await world.run(5000);
+  assert.ok(world.supply.arrivals.segments > before.segments);
+  assert.equal(world.supply.arrivals.keyframes, before.keyframes);
+});
+
 for (const [rung, delayMs] of [[1, 400], [2, 400], [2, 1500], [3, 2900]]) {
   story(`a mesh that plays rung ${rung} at ${delayMs} ms takes over without a glitch`, async (world, edge) => {
     world.open("a");

@@ -39,7 +39,10 @@ export class FrameReader {
   #pictureBornAt = NaN; // Of the segment that brought the last picture.
   #soundShiftMs = 0;
   #freshSoundPts = NaN; // As it came, of the latest frame of audio that was no repeat.
-  #picturesPaused = false; // Since that rung began, no picture has come.
+  #picturesPaused = false; // No picture has come since that rung began, or since they stopped.
+  /** The last picture's birth, and how far audio's timestamps have gone on since. */
+  #sincePicture = { bornAt: NaN, soundMs: 0 };
+  #lastSoundPts = NaN; // As it came.
 
   /**
    * @param {(format: string) => boolean} canPlay Audio in other formats is left out.
@@ -58,6 +61,11 @@ export class FrameReader {
   /** Whether pictures have been coming without audio. */
   get silent() {
     return this.#lastDts - this.#heardAtDts > LONGEST_BATCH_MS;
+  }
+
+  /** Whether audio has been coming without pictures, in a rung that should have them. */
+  get picturesStopped() {
+    return this.#picturesPaused && !this.audioOnly && this.#sincePicture.soundMs > LONGEST_STEP_MS.forward;
   }
 
   /** @param {Uint8Array & {repeated: boolean, bornAt: number, audioOnly?: boolean}} segment As from gate.js. */
@@ -87,14 +95,16 @@ export class FrameReader {
     if (step <= 0) frame.dts = this.#lastDts + 1;
     frame.pts = Math.max(frame.pts, frame.dts);
     if (Number.isNaN(step)) this.#heardAtDts = frame.dts;
-    [this.#lastDts, this.#picturesPaused] = [frame.dts, false];
+    [this.#lastDts, this.#picturesPaused, this.#sincePicture] = [frame.dts, false, { bornAt: frame.bornAt, soundMs: 0 }];
     this.#audience.onPicture?.(frame);
     return !this.broken;
   }
 
   /** @type {(sound: Frame, ageMs: number) => boolean} Audio that is too far from the pictures is played as it comes. */
   #placeSound(sound, ageMs) {
-    const skew = sound.pts - this.#lastDts;
+    const aloneMs = this.#measureAlone(sound);
+    if (aloneMs > LONGEST_STEP_MS.forward) [this.#picturesPaused, this.#lastDts] = [true, NaN];
+    const skew = sound.pts - this.#lastDts - aloneMs;
     if (Number.isNaN(skew) && !this.#picturesPaused) return false;
     if (!sound.repeated) {
       this.broken = this.#picturesPaused && isJump(sound.pts - this.#freshSoundPts);
@@ -107,5 +117,13 @@ export class FrameReader {
     this.soundPts = sound.pts += this.#soundShiftMs;
     this.#heardAtDts = this.#lastDts;
     return true;
+  }
+
+  /** @param {Frame} sound For how long audio has gone on without pictures. A batch takes no time, and a stall brings no audio. */
+  #measureAlone({ pts, bornAt, repeated }) {
+    const [since, step] = [this.#sincePicture, pts - this.#lastSoundPts];
+    this.#lastSoundPts = pts;
+    since.soundMs = this.audioOnly ? 0 : since.soundMs + (isJump(step) ? 0 : step || 0);
+    return Math.min(since.soundMs, Math.max(bornAt - since.bornAt, repeated ? Infinity : 0));
   }
 }

@@ -27,7 +27,7 @@ const LONGEST_BATCH_S = 1;
 
 // One stream, and where on the <video>'s timeline it may be shown.
 //
-// Media Source plays only where every track has data, and its tracks are fixed. So a run ends when audio stops or
+// Media Source plays only where every track has data, and its tracks are fixed. So a run ends when a track stops or
 // begins, and the next has the tracks that there are.
 class Run {
   #remuxer = new Remuxer();
@@ -35,18 +35,21 @@ class Run {
   #leastMs = Infinity; // The earliest timestamp, which mpegts.js makes the timeline's zero.
   #spentMs = -Infinity; // The last of what is repeated or too old.
   #lastDts = NaN;
+  #awaitsKeyframe = false; // Since the pictures stopped.
   keyStepMs = 0; // From the picture before the last keyframe to that.
   frames;
   expectsAudio;
+  expectsVideo;
   over = false;
   soughtS = 0; // Where the last seek went.
   bornAt = Infinity; // Of the newest segment.
   delayMs = 0; // Its age when it came.
   liveDelayMs = 0; // As gate.js has marked it.
 
-  constructor(expectsAudio, audience) {
+  constructor({ expectsAudio = true, expectsVideo = true }, audience) {
     this.frames = new FrameReader(playsAudio, audience);
     this.expectsAudio = expectsAudio;
+    this.expectsVideo = expectsVideo;
   }
 
   get showFromS() {
@@ -64,15 +67,22 @@ class Run {
     const { video, audio } = this.frames.program ?? {};
     this.over ||= this.frames.broken;
     if (all.length === 0 || !video) return new Uint8Array();
-    const declared = this.expectsAudio ? audio : undefined;
-    const tables = this.#formats ? [] : this.#remuxer.tables(video, declared);
-    this.#formats ??= { picture: video.format, sound: declared?.format };
-    const hears = !segment.repeated && all.some(({ kind }) => kind === "sound");
-    if (hears || this.frames.silent) this.expectsAudio = hears;
-    this.over ||= video.format !== this.#formats.picture || (this.expectsAudio ? audio?.format : undefined) !== this.#formats.sound;
+    const expected = () => ({ picture: this.expectsVideo ? video : undefined, sound: this.expectsAudio ? audio : undefined });
+    const { picture, sound } = expected();
+    const tables = this.#formats ? [] : this.#remuxer.tables(picture, sound);
+    this.#formats ??= { picture: picture?.format, sound: sound?.format };
+    this.#reviewTracks(all, segment.repeated);
+    this.over ||= Object.entries(expected()).some(([kind, track]) => track?.format !== this.#formats[kind]);
     const frames = this.over ? [] : all.filter(({ kind }) => this.#formats[kind]);
     for (const frame of frames) this.#note(frame);
     return join([tables, ...frames.map((frame) => this.#remuxer.frame(frame))]);
+  }
+
+  #reviewTracks(frames, repeated) {
+    const hears = !repeated && frames.some(({ kind }) => kind === "sound");
+    if (hears || this.frames.silent) this.expectsAudio = hears;
+    this.#awaitsKeyframe = this.frames.picturesStopped || (this.#awaitsKeyframe && !frames.some(({ key }) => key));
+    if (!repeated) this.expectsVideo = !this.#awaitsKeyframe;
   }
 
   #note({ kind, key, pts, dts = pts, repeated, bornAt }) {
@@ -242,7 +252,7 @@ export class MsePlayer extends VideoPlayer {
   // The stream ends at every break, so a decoder never meets one. Each is opened afresh.
   #open() {
     mpegts.LoggingControl.enableAll = false;
-    const run = new Run(this.#run?.expectsAudio ?? true, this.#audience);
+    const run = new Run(this.#run ?? {}, this.#audience);
     this.stop();
     this.#source?.destroy();
     this.element.style.visibility = "hidden";

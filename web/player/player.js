@@ -19,6 +19,7 @@ const UNPLAYABLE_AFTER_MS = 8000; // Of video that came, and gave no picture.
 
 export class LivePlayer {
   controls;
+  seeksStill = false; // It is paused, and plays in silence until it has one picture to show.
   cues = new Cues(() => (this.audioOnly ? this.#player.frames.soundPts : this.#player.shownPts));
   #gate = new Gate();
   #wakeLock = new ScreenWakeLock();
@@ -55,6 +56,11 @@ export class LivePlayer {
   // Whether it plays a ladder's rung without video.
   get audioOnly() {
     return Boolean(this.#player.frames?.audioOnly);
+  }
+
+  // Whether the last that it has had is audio whose pictures have stopped.
+  get picturesStopped() {
+    return Boolean(this.#player.frames?.picturesStopped);
   }
 
   // `playing` is the name of one of the ladder's `rungs`.
@@ -100,8 +106,9 @@ export class LivePlayer {
   // Call several times a second while video is arriving.
   steer() {
     if (this.#player.failed) this.use(new MsePlayer(this.#open, this.#audience));
-    if (this.#hasPlayer && !this.controls.paused) this.#player.steer();
-    if (this.showing || this.controls.paused || this.audioOnly || document.hidden) this.#gate.unseenMs = 0;
+    if (this.#hasPlayer && !this.#rests) this.#player.steer();
+    if (this.seeksStill && this.showing) this.#seekStill(false);
+    if (this.showing || this.controls.paused || this.audioOnly || this.picturesStopped || document.hidden) this.#gate.unseenMs = 0;
     this.controls.soundBlocked = this.#player.soundBlocked;
     this.#showTracks();
     this.cues.advance();
@@ -115,10 +122,12 @@ export class LivePlayer {
   }
 
   // Takes its streams from `open`, or with null from the viewer again. They pass no gate.
-  playPast(open) {
+  // `moves` tells a paused player that its picture is of another place.
+  playPast(open, moves = false) {
     this.#openPast = open;
     this.reopen();
     this.cues.noteSeek();
+    if (this.controls.paused) this.#seekStill(open !== null && (moves || this.seeksStill));
   }
 
   // Goes on with another kind of player, by default the best for the viewer's stream.
@@ -127,6 +136,15 @@ export class LivePlayer {
     this.#player?.element.replaceWith(player.element);
     this.#player = player;
     player.onPause = (paused) => this.controls.set({ paused });
+    this.#obey();
+  }
+
+  get #rests() {
+    return this.controls.paused && !this.seeksStill;
+  }
+
+  #seekStill(seeks) {
+    this.seeksStill = seeks;
     this.#obey();
   }
 
@@ -165,8 +183,9 @@ export class LivePlayer {
     const { paused, muted, volume } = this.controls;
     this.#audience.language = this.controls.language;
     this.#unshownMs = this.unshownMs;
-    if (paused) this.#player.stop();
-    this.#player.setVolume(muted ? 0 : volume);
+    this.seeksStill &&= paused;
+    if (this.#rests) this.#player.stop();
+    this.#player.setVolume(muted || this.seeksStill ? 0 : volume);
     this.#setReserve();
   }
 }

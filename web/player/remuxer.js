@@ -31,9 +31,10 @@ export class Remuxer {
   /** @type {Record<number, number>} */
   #counters = {};
 
-  /** @type {(video: Track, audio?: Track) => Uint8Array} */
+  /** @type {(video?: Track, audio?: Track) => Uint8Array} */
   tables(video, audio) {
-    const pmt = [0xe0, PIDS.picture, 0xf0, 0, video.type, 0xe0, PIDS.picture, 0xf0, 0];
+    const pmt = [0xe0, PIDS.picture, 0xf0, 0];
+    if (video) pmt.push(video.type, 0xe0, PIDS.picture, 0xf0, 0);
     const descriptors = audio?.descriptors.subarray(0, MOST_DESCRIPTOR_BYTES) ?? [];
     if (audio) pmt.push(audio.type, 0xe0, PIDS.sound, 0xf0, descriptors.length, ...descriptors);
     return join([this.#packets(PIDS.pat, section(0, [0, 1, 0xe0, PIDS.pmt])), this.#packets(PIDS.pmt, section(2, pmt))]);

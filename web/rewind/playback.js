@@ -141,7 +141,7 @@ export class Playback {
       const { media, bornMs, rung, keyframe } = this.#segments[player.next];
       [this.rung, this.#fedMs] = [rung, bornMs];
       ++this.arrivals.segments;
-      if (keyframe) ++this.arrivals.keyframes;
+      if (keyframe && rung !== AUDIO_RUNG) ++this.arrivals.keyframes;
       player.controller.enqueue(Object.assign(media.subarray(), { bornAt: now, repeated: bornMs < player.fromMs, audioOnly: rung === AUDIO_RUNG }));
     }
   }

@@ -102,7 +102,7 @@ export class Supply {
         this.#splicer.fromEdge({ ...segment, audioOnly: this.#nameOf(segment.rung) === AUDIO_RUNG });
       },
       onSigned: (rung, whole, keyframe) => {
-        this.#noteArrival(keyframe);
+        this.#noteArrival(keyframe && this.#nameOf(rung) !== AUDIO_RUNG);
         this.#peer?.takeWhole(rung, whole);
       },
       onLadder: (ladder) => this.#choice.setLadder(ladder),
@@ -280,7 +280,7 @@ export class Supply {
     this.#loss = { breaksAt: [], until: now + nextMs, nextMs: Math.min(2 * nextMs, LOSS.mostStreamMs) };
   }
 
-  /** @param {boolean} keyframe */
+  /** @param {boolean} keyframe Not a mere switch point of the rung without video. */
   #noteArrival(keyframe) {
     ++this.arrivals.segments;
     if (keyframe) ++this.arrivals.keyframes;
@@ -364,7 +364,7 @@ export class Supply {
     const reader = peer.openVideo().getReader();
     let offset = Infinity; // From the viewer's clock to ours, by the quickest segment.
     for (let media, follows; (media = (await reader.read()).value) && this.#turn === turn; follows = Number(media.id)) {
-      this.#noteArrival(media.keyframe);
+      this.#noteArrival(media.keyframe && !media.audioOnly);
       if (follows === undefined && this.#hasHandedOver && !peer.status.lineIsFull) this.#noteMeshResumes(uptime());
       offset = Math.min(offset, uptime() - media.sentMs);
       this.#splicer.fromMesh({ id: Number(media.id), keyframe: media.keyframe, rung: media.rung ?? 0, audioOnly: media.audioOnly, bornAt: media.sentMs + offset - media.ageMs, media }, follows);

@@ -117,9 +117,12 @@ std::optional<Dealing> Origin::publish(Instant now, const Segment& segment,
 }
 
 void Origin::measure(const Segment& segment, std::span<const Version> versions) {
-  if (!has_ladder()) return swarms_.front()->measure(segment.born, segment.size, true);
-  for (std::size_t i = 0; i < std::min(versions.size(), swarms_.size()); ++i)
-    swarms_[i]->measure(segment.born, versions[i].size, versions[i].has_video);
+  if (!has_ladder()) return swarms_.front()->measure(segment.born, segment.size);
+  const bool has_video = std::ranges::any_of(versions, &Version::has_video);
+  for (std::size_t i = 0; i < std::min(versions.size(), swarms_.size()); ++i) {
+    swarms_[i]->measure(segment.born, versions[i].size);
+    if (has_video) swarms_[i]->note_video(segment.born, versions[i].has_video);
+  }
 }
 
 OriginSwarm::Context Origin::context(Instant now, Duration waited) const {

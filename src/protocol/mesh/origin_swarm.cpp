@@ -59,9 +59,16 @@ OriginSwarm::OriginSwarm(const Channel& channel, const EventKey& key, std::share
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) exchange_.set_feed(lane, {.age = 0ms});
 }
 
-void OriginSwarm::measure(EventTime born, std::size_t size, bool has_video) {
-  if (has_video || !last_video_) last_video_ = born;
-  live_ = born - *last_video_ < kDeadRung;
+void OriginSwarm::note_video(EventTime born, bool is_own) {
+  // After a pause of all rungs, one is the first to go on.
+  const Duration step = std::min<Duration>(born - last_video_.value_or(born), kDeadRung / 2);
+  lacked_video_ = is_own ? 0ms : lacked_video_ + step;
+  last_video_ = born;
+}
+
+bool OriginSwarm::live() const { return lacked_video_ < kDeadRung; }
+
+void OriginSwarm::measure(EventTime born, std::size_t size) {
   if (size > 0 || rung() == kWholeStream) stream_rate_ = measure_rate({.born = born, .size = size});
 }
 

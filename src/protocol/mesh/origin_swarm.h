@@ -24,7 +24,9 @@ class OriginSwarm {
               const ExchangeConfig& config, const Seed& seed, std::function<void(const Body&)> on_signed);
 
   // For every segment, pushed or not: what this rung has of it.
-  void measure(EventTime born, std::size_t size, bool has_video);
+  void measure(EventTime born, std::size_t size);
+  // For every segment in which any rung has video.
+  void note_video(EventTime born, bool is_own);
   // For a standby, which books its uplink by the rate that it has measured.
   void expect_stream() { store_.hear_pace(stream_rate_, store_.interval()); }
   void recall_rate();
@@ -50,8 +52,8 @@ class OriginSwarm {
   [[nodiscard]] Rate stream_rate() const { return stream_rate_; }
   // Before this, the rate may be a third too high.
   [[nodiscard]] bool rate_settled() const { return rate_known_; }
-  // Whether its video comes.
-  [[nodiscard]] bool live() const { return live_; }
+  // Whether its video comes whenever the other rungs' does. If all stop, they still carry the audio.
+  [[nodiscard]] bool live() const;
   // In every lane.
   [[nodiscard]] bool has_roots() const;
   [[nodiscard]] const Neighborhood& neighbors() const { return neighbors_; }
@@ -89,7 +91,7 @@ class OriginSwarm {
   Instant next_parting_ = kLongAgo;
   bool small_rows_ = false;
   bool rate_known_ = false;
-  bool live_ = true;
+  Duration lacked_video_{};  // What other rungs have had since its own.
 };
 
 }  // namespace mixcast
