@@ -10,17 +10,16 @@ export function serveEmbedder(screen) {
   screen.player.cues.onCue = (cue) => parent.postMessage({ mixcastCue: cue }, "*");
 
   let place = null; // A `currentTime` that waits for rewind to be on offer.
-  const seek = (staysPaused) => {
+  const seek = () => {
     if (place === null || !screen.rewind?.isOffered) return;
     const seconds = place;
     place = null;
     screen.rewind.seekTo(seconds);
-    if (staysPaused) controls.set({ paused: true });
   };
 
   let told;
   screen.onUpdate = () => {
-    seek(controls.paused);
+    seek();
     const { paused, muted, volume, lists } = controls;
     const wishes = { quality: controls.quality, language: controls.language, captions: controls.captions };
     const [qualities, languages, captionChannels] = CHOICES.map((choice) => lists[choice]?.offers.map(({ value }) => value) ?? []);
@@ -35,7 +34,7 @@ export function serveEmbedder(screen) {
     if (source !== parent) return;
     const { paused, muted, volume, currentTime } = data?.mixcast ?? {};
     if (typeof currentTime === "number" && !Number.isNaN(currentTime)) place = currentTime;
-    seek(false);
+    seek();
     if (typeof paused === "boolean") controls.set({ paused });
     if (typeof muted === "boolean") controls.set({ muted }, false);
     if (volume >= 0 && volume <= 1) controls.set({ volume: Number(volume) });

@@ -22,6 +22,7 @@ export class Screen {
   #story = new Story();
   #status;
   #figuresAt = 0;
+  #hasHadVideo = false;
   #ending;
   #raising;
 
@@ -58,7 +59,9 @@ export class Screen {
       return;
     }
     this.#status = status;
-    if (status.state === "ended" && this.player.controls.paused) this.player.controls.set({ paused: false }); // The next event plays by itself.
+    // The next event plays by itself. But a page that opens after the end keeps its pause for the replay.
+    if (status.state === "ended" && this.#hasHadVideo && this.player.controls.paused) this.player.controls.set({ paused: false });
+    this.#hasHadVideo ||= status.state === "live";
     // A player takes a while to open, so it does that while the first keyframe is on its way.
     if (status.state === "live" || (status.state === "joining" && status.neighbors > 0)) this.player.steer();
     this.rung = status.rung ?? "";

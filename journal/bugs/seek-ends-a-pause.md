@@ -1,11 +1,11 @@
-# A seek while paused starts playback
+# A seek while paused started playback
 
-**Found** during the fixes of the watch page. **Open.**
+**Found by** the check of the screens.
 
-**How it shows.** A fan pauses and seeks, and the video plays.
+**How it showed.** A fan paused and sought, and the video played. The same check found that ↑ and ↓ did nothing unless the picture itself had the focus, and that a player under 352 px wide lost its full-screen button behind live.
 
-**Cause.** Not recorded.
+**Cause.** A paused player decodes nothing, so a seek had to play in order to show where it had landed.
 
-**Tried.** Nothing.
+**Fix.** The player runs in silence until it has a picture of the new place, and stops again. Only a seek to live ends a pause. The arrows work on the player's buttons too, and anywhere on a page that cannot scroll. A narrow player drops its buttons for 10 s, since it has the timeline.
 
-**Test.** None.
+**Test.** `product.page_controls`.

@@ -100,6 +100,26 @@ story("the component reports only what the event has, and keeps a place that is 
   await until("it has its place again", () => player(({ currentTime, state }, before) => state === "paused" && currentTime !== null && Math.abs(currentTime - before) <= 2, place));
 });
 
+story("a new ticket leaves a paused replay where it is", async (show) => {
+  show.atEventEnd = [];
+  const { encoder } = await broadcast(show, "--tickets", "--rewind-s", 600);
+  const { player, becomes } = await visitSite(show, `src="${show.page}" ticket="${await show.ticket()}" muted`);
+  await until("there is a past", () => player(({ duration }) => duration > 12));
+  await show.endEvent();
+  await encoder.stop();
+  await becomes("ended");
+  await player((element) => (element.currentTime = 5));
+  await becomes("replay");
+  await player((element) => element.pause());
+  await becomes("paused");
+  await sleep(6000); // Until then, a page that joins plays the last seconds.
+  const place = await player((element) => element.currentTime);
+  await player((element, ticket) => (element.ticket = ticket), await show.ticket());
+  await until("it has its place again", () => player(({ currentTime, state }, before) => state === "paused" && currentTime !== null && Math.abs(currentTime - before) <= 2, place));
+  await player((element) => element.play());
+  await becomes("replay");
+});
+
 story("a link to an event that the server does not know says that it may be old", async (show) => {
   await broadcast(show);
   const page = await openPage(show, show.page.replace(/[0-9a-f]{64}/, "58".padEnd(64, "6")));

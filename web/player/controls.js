@@ -125,9 +125,10 @@ export class Controls {
   #handleKey(event) {
     const letters = { k: () => this.#togglePause(), m: () => this.#toggleSound(), f: () => this.#toggleFullScreen(), c: () => this.#nextCaptions(), s: () => this.#enterMenu() };
     const actions = { ...(!event.target.matches("select") && letters), escape: () => this.#leaveMenu() };
-    // Space belongs to what has the focus, and outside the picture the arrows scroll.
+    // Space belongs to what has the focus, and outside the picture the arrows scroll a page that can.
     if (!event.target.matches("button, input, select, summary")) actions[" "] = actions.k;
-    if (event.target === this.#screen) {
+    const { scrollHeight, clientHeight } = document.documentElement;
+    if (event.target === document.body ? scrollHeight <= clientHeight : this.#screen.contains(event.target) && !event.target.matches("input, select")) {
       actions.arrowup = () => this.#setVolume(this.volume + VOLUME_STEP);
       actions.arrowdown = () => this.#setVolume(this.volume - VOLUME_STEP);
     }

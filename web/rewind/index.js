@@ -13,9 +13,10 @@ import { Timeline } from "./timeline.js";
  * @property {{paused: boolean, quality: string, set(changes: {paused: boolean}): void}} controls
  * @property {import("./rung_gauge.js").Wish} wish
  * @property {boolean} showing
+ * @property {boolean} seeksStill
  * @property {number} unshownMs
  * @property {number} liveId
- * @property {(open: (() => ReadableStream) | null) => void} playPast
+ * @property {(open: (() => ReadableStream) | null, moves: boolean) => void} playPast
  * @typedef {{player: Player, state: string, rung: string, event: {interrupted?: boolean, edges?: string[], rewind?: {edges?: string[]}}, refresh(): void}} Screen As in screen.js.
  */
 
@@ -130,7 +131,7 @@ export class Rewind {
       const ms = this.#playback.positionMs;
       this.#play({ ms, wasShown: ({ bornMs }) => bornMs <= ms, backMs: paused ? 0 : this.#heldMs });
     }
-    this.#playback?.setPaused(paused, this.#heldMs);
+    this.#playback?.setPaused(paused && !player.seeksStill, this.#heldMs);
     if (this.#archive.isRefused || (this.#playback?.isOver && !player.showing)) this.#play(null);
     this.#show();
   }
@@ -162,7 +163,7 @@ export class Rewind {
     const lastMs = head.ended || this.#isBreak ? head.to_ms : range.toMs - NEAR_LIVE_MS;
     if (stepsBack && this.#isBreak) ms -= Math.max((this.#playback?.positionMs ?? range.toMs) - lastMs, 0);
     this.#play(ms > lastMs ? null : { ms: Math.max(ms, range.fromMs), stepsBack });
-    this.#screen.player.controls.set({ paused: false });
+    if (!this.#playback) this.#screen.player.controls.set({ paused: false });
     this.#screen.refresh();
     this.#show();
   }
@@ -174,7 +175,7 @@ export class Rewind {
     if (!this.#playback) [this.#gauge, this.#leftLiveAt] = [new RungGauge(rung), uptime()];
     this.#playback?.close();
     const playback = (this.#playback = start && new Playback(this.#archive, this.#gauge, start, () => player.wish));
-    player.playPast(playback && (() => playback.open()));
+    player.playPast(playback && (() => playback.open()), !start?.wasShown);
     [this.#event, this.#quality, this.#hasPlayed] = [this.#archive.head.event, player.controls.quality, true];
   }
 }

@@ -46,7 +46,9 @@ const STYLE = `
   #replay { padding: 9px 20px; border: 0; border-radius: 99px; background: #fff; color: var(--page); font-size: 15px; font-weight: 600; }
   .screen:not([data-past="hidden"]) #unmute { bottom: 80px; }
   .screen:not([data-past="hidden"], .idle) #caption-rows { bottom: max(0px, 72px - 10cqh); }
-  @container (max-width: 520px) { .controls button { padding-inline: 7px; } [data-past="rewound"] #position, #volume { display: none; } #position { padding: 0 2px; font-size: 12px; } }`;
+  @container (max-width: 520px) { .controls button { padding-inline: 7px; } [data-past="rewound"] #position, #volume { display: none; } #position { padding: 0 2px; font-size: 12px; } }
+  @container (max-width: 370px) { #forward { display: none; } }
+  @container (max-width: 319px) { #back, #position { display: none; } .controls button { padding-inline: 4px; } .controls #go-live { padding-inline: 6px; font-size: 12px; } }`;
 
 /** @param {number} ms */
 export function clockText(ms) {
