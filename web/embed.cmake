@@ -40,7 +40,7 @@ file(MAKE_DIRECTORY ${page}/player ${CMAKE_CURRENT_BINARY_DIR}/player)
 set(built ${web}/../build-wasm)
 embed(caption_decoder.js ${built}/caption_decoder.js)
 file(GLOB page_files ${built}/index.html ${built}/software_verifier.js ${built}/viewer.wasm ${built}/worker.js
-     ${built}/caption_decoder.js ${built}/rewind.js ${modules}/mpegts.js/dist/mpegts.js
+     ${built}/caption_decoder.js ${built}/rewind.js ${built}/part-* ${modules}/mpegts.js/dist/mpegts.js
      ${web}/peer.js ${web}/safety_net.js ${web}/viewer_code.js
      ${web}/style.css ${web}/player/bytes.js ${web}/player/segments.js)
 file(GLOB_RECURSE stale ${page}/*)
@@ -51,12 +51,6 @@ foreach(path IN LISTS page_files)
     file(COPY_FILE ${path} ${page}/${name})
     execute_process(COMMAND gzip -9nc ${path} OUTPUT_FILE ${CMAKE_CURRENT_BINARY_DIR}/${name}.gz)
   endif()
-  embed(${name}.gz ${CMAKE_CURRENT_BINARY_DIR}/${name}.gz)
-endforeach()
-# Only our own servers have the viewer's code in parts too (viewer_code.js), since they can die with the edges.
-file(GLOB parts RELATIVE ${built} ${built}/part-*)
-foreach(name IN LISTS parts)
-  execute_process(COMMAND gzip -9nc ${built}/${name} OUTPUT_FILE ${CMAKE_CURRENT_BINARY_DIR}/${name}.gz)
   embed(${name}.gz ${CMAKE_CURRENT_BINARY_DIR}/${name}.gz)
 endforeach()
 foreach(path IN LISTS stale)

@@ -3,7 +3,6 @@
 
 export const WORKER = new URL("worker.js", import.meta.url);
 // A download cannot be slowed, so each file also comes in parts of about 25 kB, as peer/CMakeLists.txt cuts them.
-// An organizer's own web host lacks those.
 const PARTS = { "worker.js": 8, "viewer.wasm": 16 };
 const PAUSE_MS = { afterPart: 300, afterFailure: 10_000 };
 

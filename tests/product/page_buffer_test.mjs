@@ -200,7 +200,7 @@ story("a page that has let its viewer go wants another before its buffer is empt
 });
 
 story("on a narrow line the viewer's code comes in parts while there is slack, and outlasts its site", async (world) => {
-  const fileAt = (url) => readFileSync(new URL(`../../build-wasm/${basename(String(url))}`, import.meta.url));
+  const fileAt = (url) => readFileSync(`${process.env.MIXCAST_BUILD}/watch-page/${basename(String(url))}`);
   const asked = [];
   globalThis.fetch = (url, { signal }) =>
     new Promise((resolve, reject) => {

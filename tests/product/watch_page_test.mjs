@@ -186,9 +186,10 @@ test("a page that loses UDP in mid-event goes on through `broadcast`'s web serve
     await untilLive(page, DELAY_MS);
   }));
 
-test("the folder for a web host is under 1 MB compressed", () => {
-  const sizes = [FOLDER, join(FOLDER, "player")]
-    .flatMap((folder) => readdirSync(folder).filter((name) => name.includes(".")).map((name) => join(folder, name)))
-    .map((path) => gzipSync(readFileSync(path)).length);
-  assert.ok(sizes.reduce((sum, size) => sum + size) < 1e6);
+test("the folder for a web host is under 1 MB compressed, with the viewer's code whole or in parts", () => {
+  const paths = [FOLDER, join(FOLDER, "player")].flatMap((folder) => readdirSync(folder).filter((name) => name.includes(".")).map((name) => join(folder, name)));
+  for (const otherForm of [/\/part-[^/]+$/, /\/(worker\.js|viewer\.wasm)$/]) {
+    const sizes = paths.filter((path) => !otherForm.test(path)).map((path) => gzipSync(readFileSync(path)).length);
+    assert.ok(sizes.reduce((sum, size) => sum + size) < 1e6);
+  }
 });
