@@ -35,8 +35,8 @@ export class Stage {
   async broadcast(...flags) {
     const show = this.#show;
     this.reference = await prepareLadder(show);
-    await show.broadcast("--input", `udp://${show.origin}:5000`, ...ORIGIN_FLAGS, ...flags);
-    sendLadder(show, [show.origin]);
+    const origin = await show.broadcast("--input", `udp://${show.origin}:5000`, ...ORIGIN_FLAGS, ...flags);
+    return { origin, encoder: sendLadder(show, [show.origin]) };
   }
 
   // The same from two servers, of which one stands by.
