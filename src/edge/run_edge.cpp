@@ -115,6 +115,7 @@ class EdgeHost {
   [[nodiscard]] bool is_drained() const { return registration_.bulletin().is_drained(); }
 
   void survey(Instant now, bool draining) {
+    if (stop_requested()) registration_.report_stop();
     survey_ = {.wall_clock = wall_clock(), .draining = draining, .url = url()};
     for (ShardThread& shard : shards_) survey_.shards.push_back(shard.status());
     if (site_) {

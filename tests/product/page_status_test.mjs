@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
+import { Api } from "./api.mjs";
 import { hasWasm, launchChromium, says } from "./browser.mjs";
 import { getJson, Show, sleep, until } from "./harness.mjs";
 
@@ -24,6 +25,19 @@ test("a show that began early is not counted down to after a restart in a break,
     await second.exited;
     await early();
     assert.match((await announced()).starts_at, /^2999/);
+  }));
+
+test("a start that is set after a test stream is counted down to, until there is video", () =>
+  Show.of(async (show) => {
+    const announced = () => getJson(new URL(`${show.link.slice(-64)}/event.json`, show.page));
+    await show.makeClip("clip.ts", 3);
+    await start(show);
+    await send(show).exited;
+    await until("the test stream is over", async () => (await announced()).interrupted);
+    await new Api(show.control).ok("PATCH", "page", { starts_at: "2999-06-01T19:00:00Z" });
+    await until("the page has the start", () => announced().then(({ starts_at, interrupted }) => starts_at && !interrupted));
+    send(show);
+    await until("the show has begun", async () => (await announced()).starts_at === "");
   }));
 
 test("the control room does not say that browsers who have waited for the show have no picture", { skip: !hasWasm }, () =>

@@ -3,7 +3,8 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 
 import { Api } from "./api.mjs";
-import { Show, until } from "./harness.mjs";
+import { story as onDay } from "./day.mjs";
+import { Show, sleep, until } from "./harness.mjs";
 
 const withoutVideo = (story) =>
   Show.of(async (show) => {
@@ -39,3 +40,15 @@ test("an encoder that retries with an old key pushes no other news out", () =>
     });
     assert.ok((await notices()).some(({ text }) => text === "the stream key has changed"));
   }));
+
+onDay("between events, each server of a pair calls its partner gone only if it is", async (day) => {
+  const stateOfPartner = async (api) => (await api.get("status")).standby.partners[0].state;
+  await day.start(0, 1);
+  await day.elected();
+  await day.play(1, 0, 1);
+  for (const index of [0, 1]) await day.ask(index, "POST", "events/1/end");
+  await sleep(15_000);
+  for (const api of day.apis) await until("the partner is there", async () => (await stateOfPartner(api)) !== "gone");
+  await day.pair.servers[1].stop("SIGKILL");
+  await until("the partner is gone", async () => (await stateOfPartner(day.apis[0])) === "gone");
+});

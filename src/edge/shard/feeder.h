@@ -67,7 +67,10 @@ class IdleFeeder final : public Node {
     registration_.handle_datagram(datagram);
   }
   void handle_wakeup(Instant) override {}
-  void handle_stop(Instant) override { stopped_ = true; }
+  void handle_stop(Instant) override {
+    stopped_ = true;
+    registration_.report_stop();
+  }
   [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer) override {
     return registration_.poll_transmit(now, buffer);
   }

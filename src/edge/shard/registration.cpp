@@ -22,6 +22,10 @@ void Registration::report_now() {
   for (Session& session : sessions_) session.due = kLongAgo;
 }
 
+void Registration::report_stop() {
+  if (!std::exchange(stops_, true)) report_now();
+}
+
 bool Registration::handle_datagram(const Datagram& datagram) {
   const auto session = std::ranges::find(sessions_, datagram.from, &Session::tracker);
   if (!is_tracker_datagram(datagram.bytes) || session == sessions_.end()) return false;
@@ -59,6 +63,7 @@ std::optional<Transmit> Registration::poll_transmit(Instant now, ByteSpan buffer
   report_.list_issued = edge_list_.issued;
   report_.cookie = session->cookie;
   report_.certificate = certificate_;
+  if (stops_) report_.first_shard.port = kPortAfterStop;
   SignedEdgeReport held = sign_report(crypto_, key_, report_);
   held.wanted = bulletin_.wanted_from(session->tracker);
   return Transmit{.to = session->tracker, .size = encode(channel_, held, buffer)};

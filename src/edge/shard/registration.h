@@ -8,12 +8,16 @@ namespace mixcast {
 // An edge's dealings with the event's trackers: it reports to each, and learns of other edges.
 class Registration {
  public:
+  // An edge that has been told to stop reports this as its first shard's, so that nobody misses it.
+  static constexpr std::uint16_t kPortAfterStop = 0;
+
   Registration(const Crypto& crypto, const ChannelId& channel, const tracking::EdgeCredential& credential,
                const std::vector<Address>& trackers, const Seed& seed);
 
   // All but what proves who sends it.
   void set_report(tracking::EdgeReport report) { report_ = std::move(report); }
   void report_now();
+  void report_stop();
 
   // Whether it was for us.
   bool handle_datagram(const Datagram& datagram);
@@ -56,6 +60,7 @@ class Registration {
   tracking::EdgeList edge_list_;
   BulletinReader bulletin_{crypto_};
   int viewers_ = 0;
+  bool stops_ = false;
 };
 
 }  // namespace mixcast

@@ -20,8 +20,7 @@ json find_edge(const json& edges, const std::string& name) {
 json describe_edges(const json& status, const Snapshot& now) {
   json edges = status.at("distribution").at("edges");
   std::set<std::string> absent = now.settings.drained_edges;
-  for (json& edge : edges)
-    edge.update({{"connected", true}, {"drained", absent.erase(edge["name"].get<std::string>()) > 0}});
+  for (json& edge : edges) edge["drained"] = absent.erase(edge["name"].get<std::string>()) > 0;
   for (const std::string& name : absent) {
     edges.push_back({{"name", name},
                      {"connected", false},
@@ -47,7 +46,7 @@ Reply change_edge(const Call& call) {
   if (!drained) return tl::unexpected{drained.error()};
   json edge = find_edge(describe_edges(call.status, *call.controls.store->now()), call.name);
   if (edge.is_null())
-    return refuse(404, "no_such_edge", "no edge named '{}' is connected or drained", call.name);
+    return refuse(404, "no_such_edge", "no edge named '{}' is connected, lost or drained", call.name);
   edge["drained"] = *drained;
   const auto edit = [name = call.name, drained = *drained](Settings& settings) -> Outcome<> {
     settings.set_drained(name, drained, wall_clock());

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <span>
 
 #include "origin/status/gauges.h"
 
@@ -225,6 +226,18 @@ Finding about_relays(const Conditions& now) {
                             list_of(now.missing_relays))};
 }
 
+Finding about_edges(const Conditions& now) {
+  constexpr std::size_t kMostNamed = 5;
+  const std::span<const std::string> lost = now.lost_edges;
+  if (lost.empty()) return std::nullopt;
+  return Advice{
+      kEdges, kWarning, "Edge lost",
+      fmt::format("No word from edge {}{}, so the other servers have its viewers. Start `mixcast edge` there "
+                  "again, or press Drain to do without it.",
+                  fmt::join(lost.first(std::min(lost.size(), kMostNamed)), ", "),
+                  lost.size() > kMostNamed ? fmt::format(" and {} more", lost.size() - kMostNamed) : "")};
+}
+
 Finding about_standby(const Conditions& now) {
   if (!now.standby) return std::nullopt;
   constexpr const char* kOneDisk = " What is published is on one disk only.";
@@ -293,8 +306,8 @@ std::vector<Advice> advise(const Conditions& conditions) {
   }
   std::vector<Advice> advice;
   for (const auto about : {about_holdup, about_door, about_codecs, about_audio, about_ladder, about_bitrate,
-                           about_keyframes, about_buffer, about_relays, about_trackers, about_standby,
-                           about_disk, about_certificate, about_audience}) {
+                           about_keyframes, about_buffer, about_relays, about_edges, about_trackers,
+                           about_standby, about_disk, about_certificate, about_audience}) {
     // The show is the acting origin's to judge.
     if (conditions.stands_by() && about != about_standby && about != about_disk && about != about_certificate)
       continue;

@@ -46,8 +46,9 @@ struct Conditions {
   Door door;
   std::vector<Address> silent_trackers;
   std::vector<Address> missing_relays;  // Of those that the organizer has named.
-  std::string data;                     // The archive's folder.
-  std::optional<Duration> disk_lasts;   // Nothing if it will not fill.
+  std::vector<std::string> lost_edges;
+  std::string data;                    // The archive's folder.
+  std::optional<Duration> disk_lasts;  // Nothing if it will not fill.
   bool certificate_expired = false;
   std::optional<standby::Status> standby;  // Nothing if this is the only origin.
   std::optional<Holdup> holdup;
@@ -89,6 +90,7 @@ struct Advice {
     kDoor,
     kTrackers,
     kRelays,
+    kEdges,
     kDisk,
     kStandby,
     kNoFitServer,

@@ -5,6 +5,7 @@
 #include "origin/archive/high_water.h"
 #include "origin/archive/notes.h"
 #include "origin/control/intake.h"
+#include "origin/control/lost_edges.h"
 #include "origin/control/notifier.h"
 #include "origin/control/station.h"
 #include "origin/control/stocktaker.h"
@@ -33,8 +34,12 @@ bool is_bad_news(const std::string& line) {
 // Looks after the show once a second, from the origin's loop.
 class Director {
  public:
-  Director(Station& station, Intake intake, WatchPage page, const Report& report)
-      : station_(station), intake_(std::move(intake)), page_(std::move(page)), report_(report) {}
+  Director(Station& station, LostEdges& lost_edges, Intake intake, WatchPage page, const Report& report)
+      : station_(station),
+        lost_edges_(lost_edges),
+        intake_(std::move(intake)),
+        page_(std::move(page)),
+        report_(report) {}
 
   Result<> run() {
     OriginOptions origin = options_.origin;
@@ -84,7 +89,12 @@ class Director {
     };
     origin.on_standby = [&](const standby::Status& status) {
       stocktaker_.note(status);
-      if (!rests_) room_.update(status);
+      // Between events nobody is to act or to take over, but a partner may still come or go.
+      if (!rests_) shown_standby_ = status;
+      if (shown_standby_) {
+        shown_standby_->partners = status.partners;
+        room_.update(*shown_standby_);
+      }
       station_.note_standby(status);
     };
   }
@@ -141,10 +151,19 @@ class Director {
     const Edition known = tracker.edition();
     page_.update({.ended = true, .next_is_on = run_of(known) > last_stored_ && !has_ended(known)});
     pass_on_settings(tracker, false);
-    room_.update(Distribution{.edges = tracker.edges().reports()});
+    room_.update(Distribution{.edges = tracker.edges().reports(), .lost_edges = find_lost_edges()});
     page_.set_edges(tracker.edges().reports());
     page_.share_uplink(options_.config.uplink, {}, options_.uplink_assumed);
     report_({.metrics = {resting(true)}, .ailment = kEnded.ailment});
+  }
+
+  std::vector<std::string> find_lost_edges() {
+    const auto now = controls_.store->now();
+    const tracking::EdgeDirectory& edges = tracker_->edges();
+    return lost_edges_.review(edges.reports(), [&](const std::string& name) {
+      return now->settings.drained_edges.contains(name) || now->settings.revoked_edges.contains(name) ||
+             edges.revoked().contains(tracking::tag_of_edge(real_crypto(), name));
+    });
   }
 
   // Of two servers with the same settings, the one that acts knows better whether the event has begun.
@@ -191,6 +210,7 @@ class Director {
         !std::exchange(told_of_streams_, true))
       tell(false, kStreamsFull);
     Stocktaker::Stock stock = stocktaker_.take(now, stats, *tracker_, streams.viewers);
+    stock.conditions.lost_edges = find_lost_edges();
     page_.set_event(tracker_->event_state(now));
     const Verdict verdict = weigh(stock);
     for (const Judge::News& news : judge_.take_news()) news.bad ? warn(news.text) : tell(false, news.text);
@@ -210,6 +230,7 @@ class Director {
     const Distribution distribution{.level = event ? event->level : Level{},
                                     .audience = stats.audience.value_or(tracker_->audience()),
                                     .edges = tracker_->edges().reports(),
+                                    .lost_edges = stock.conditions.lost_edges,
                                     .origin_mesh = Rate::kbps(stock.sample.origin_kbps),
                                     .origin_http_viewers = page_.stream_stats().viewers,
                                     .input = Rate::kbps(stock.sample.stream_kbps)};
@@ -242,6 +263,7 @@ class Director {
   }
 
   Station& station_;
+  LostEdges& lost_edges_;
   const BroadcastOptions& options_ = station_.options();
   const Identity& identity_ = station_.identity();
   api::Controls& controls_ = station_.controls();
@@ -250,6 +272,7 @@ class Director {
   WatchPage page_;
   const Report& report_;
   Stocktaker stocktaker_{options_, identity_};
+  std::optional<standby::Status> shown_standby_;
   Judge judge_;
   Notifier notifier_;
   bool input_ended_ = false;
@@ -292,7 +315,8 @@ Instant last_on_air(const Path& data) {
   return host_now() - (wall_clock() - stored.born);
 }
 
-Result<> run_event(Station& station, const std::vector<Address>& trackers, const Report& report) {
+Result<> run_event(Station& station, LostEdges& lost_edges, const std::vector<Address>& trackers,
+                   const Report& report) {
   const BroadcastOptions& options = station.options();
   const Identity& identity = station.identity();
   WatchPageOptions site = options.page;
@@ -306,7 +330,7 @@ Result<> run_event(Station& station, const std::vector<Address>& trackers, const
   return Intake::start(options.sources, options.plan, options.origin.data, station.controls(),
                        identity.stream_id)
       .and_then([&](Intake intake) {
-        return Director{station, std::move(intake), std::move(*page), report}.run();
+        return Director{station, lost_edges, std::move(intake), std::move(*page), report}.run();
       });
 }
 
@@ -324,8 +348,8 @@ Result<> set_up_and_run(BroadcastOptions& options, const Report& report) {
   if (!trackers) return fail("the watch page: {}", trackers.error());
 
   return Station::open(options, *identity).and_then([&](const std::unique_ptr<Station>& station) {
-    for (;; station->move_on()) {
-      Result<> outcome = run_event(*station, *trackers, report);
+    for (LostEdges lost_edges;; station->move_on()) {
+      Result<> outcome = run_event(*station, lost_edges, *trackers, report);
       if (!outcome || stop_requested() || options.exit_at_end) return outcome;
     }
   });

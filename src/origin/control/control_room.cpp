@@ -62,15 +62,18 @@ json describe(const Distribution& distribution) {
                               {"climbing", census.climbing},
                               {"open_to", who_may_have(level.ladder[i], level.rungs[i])}});
   }
-  for (const tracking::EdgeReport& edge : distribution.edges) {
-    shown["edges"].push_back({{"name", edge.certificate.name},
+  const auto add_edge = [&](const std::string& name, bool connected, const tracking::EdgeReport& edge) {
+    shown["edges"].push_back({{"name", name},
+                              {"connected", connected},
                               {"url", edge.url},
                               {"viewers", edge.audience.viewers},
                               {"http_viewers", edge.audience.http_viewers},
                               {"room", room_of(edge)},
                               {"busy", edge.busy},
                               {"sending_kbps", kbps(edge.sending)}});
-  }
+  };
+  for (const tracking::EdgeReport& edge : distribution.edges) add_edge(edge.certificate.name, true, edge);
+  for (const std::string& name : distribution.lost_edges) add_edge(name, false, {});
   return shown;
 }
 

@@ -198,6 +198,9 @@ void WatchPage::set_edges(const std::vector<tracking::EdgeReport>& edges) {
 
 void WatchPage::describe(const PageDetails& details) {
   server_.post([site = site_, details] {
+    // What was on the air before a new start was set, such as a test, is not its show.
+    if (!details.starts_at.empty() && details.starts_at != site->details.starts_at)
+      site->on_air_at = kLongAgo;
     site->details = details;
     site->describe();
   });

@@ -10,6 +10,7 @@ struct Distribution {
   Level level;
   AudienceSummary audience;
   std::vector<tracking::EdgeReport> edges;
+  std::vector<std::string> lost_edges;
   Rate origin_mesh;             // What the origin sends by UDP.
   int origin_http_viewers = 0;  // They are not in `audience`.
   Rate input;

@@ -1,0 +1,43 @@
+// The control room warns of an edge that has died, and of no other.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { Api } from "./api.mjs";
+import { startEdge } from "./edges.mjs";
+import { Show, until } from "./harness.mjs";
+
+test("an edge that dies, in an event or before it, is lost until it is back or drained, and one that is stopped is not", () =>
+  Show.of(async (show) => {
+    show.atEventEnd = [];
+    await show.makeClip("clip.ts", 2);
+    await show.broadcast("--input", `udp://${show.origin}:5000`, "--upload-kbps", 20_000, "--no-port-mapping");
+    const send = () => show.ffmpeg(`-re -stream_loop -1 -i clip.ts -c copy -f mpegts udp://${show.origin}:5000?pkt_size=1316`);
+    const [api, encoder] = [new Api(show.control), send()];
+    const roomShows = (...expected) =>
+      until(`the room shows ${expected}`, async () => {
+        const status = await api.get("status");
+        assert.deepEqual([status.badge, ...status.distribution.edges.map(({ name, connected }) => (connected ? name : `${name} gone`)).sort()], expected);
+        return status;
+      });
+    const [bern, oslo, riga, rome] = await Promise.all(["bern", "oslo", "riga", "rome"].map((name) => startEdge(show, name)));
+    await roomShows("On air", "bern", "oslo", "riga", "rome");
+
+    await Promise.all([bern.stop("SIGKILL"), oslo.stop()]);
+    const { state, warnings } = await roomShows("Edge lost", "bern gone", "riga", "rome");
+    assert.match(`${state}: ${warnings}`, /^impaired: .*edge bern, so/);
+    const bernAgain = await startEdge(show, "bern");
+    await roomShows("On air", "bern", "riga", "rome");
+
+    await encoder.stop();
+    await until("the End is confirmed", () => api.ok("POST", "events/1/end"));
+    for (const edge of [riga, rome]) await edge.says(/waiting for the next/);
+    await Promise.all([riga.stop("SIGKILL"), rome.stop()]);
+    await roomShows("Ended", "bern", "riga gone");
+    await api.ok("PUT", "events/2");
+    send();
+    await roomShows("Edge lost", "bern", "riga gone");
+    await api.ok("PATCH", "edges/riga", { drained: true });
+    await roomShows("On air", "bern", "riga gone");
+    await bernAgain.stop("SIGKILL");
+    await roomShows("Edge lost", "bern gone", "riga gone");
+  }));
