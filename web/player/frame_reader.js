@@ -95,7 +95,7 @@ export class FrameReader {
     if (step <= 0) frame.dts = this.#lastDts + 1;
     frame.pts = Math.max(frame.pts, frame.dts);
     if (Number.isNaN(step)) this.#heardAtDts = frame.dts;
-    [this.#lastDts, this.#picturesPaused, this.#sincePicture] = [frame.dts, false, { bornAt: frame.bornAt, soundMs: 0 }];
+    [this.#lastDts, this.#picturesPaused, this.#sincePicture] = [frame.dts, false, { bornAt: frame.bornAt ?? 0, soundMs: 0 }];
     this.#audience.onPicture?.(frame);
     return !this.broken;
   }
@@ -120,7 +120,7 @@ export class FrameReader {
   }
 
   /** @param {Frame} sound For how long audio has gone on without pictures. A batch takes no time, and a stall brings no audio. */
-  #measureAlone({ pts, bornAt, repeated }) {
+  #measureAlone({ pts, bornAt = 0, repeated }) {
     const [since, step] = [this.#sincePicture, pts - this.#lastSoundPts];
     this.#lastSoundPts = pts;
     since.soundMs = this.audioOnly ? 0 : since.soundMs + (isJump(step) ? 0 : step || 0);
