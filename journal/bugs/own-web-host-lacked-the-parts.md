@@ -12,4 +12,4 @@
 
 **Still open.** The parts take about 30 s. If the site and all edges die sooner, the page has only the origin's HTTP stream, if it knows of it. Code from a host that the link names cannot be trusted.
 
-**Test.** `product.page_buffer` takes the parts from that folder.
+**Test.** `product.page_buffer` takes the parts from that folder. Its story of a site that dies after 3 s is expected to fail.

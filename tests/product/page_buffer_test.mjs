@@ -7,6 +7,7 @@ import { test } from "node:test";
 
 import { Supply } from "../../web/stream/supply.js";
 import { ViewerCode } from "../../web/viewer_code.js";
+import { knownIssue } from "./harness.mjs";
 import { LadderEdge, versionOf } from "./ladder_world.mjs";
 import { clock, FRAME_MS, json, World } from "./stream_world.mjs";
 
@@ -221,4 +222,17 @@ story("on a narrow line the viewer's code comes in parts while there is slack, a
   const { script, module } = code.load();
   assert.ok((await module) instanceof WebAssembly.Module);
   assert.equal(await resolveObjectURL(await script).text(), String(fileAt("worker.js")));
+});
+
+story("on a narrow line the viewer's code outlasts a site that dies after 3 s", async (world) => {
+  globalThis.fetch = async (url) => new Response(readFileSync(`${process.env.MIXCAST_BUILD}/watch-page/${basename(String(url))}`));
+  const [code, fromSite] = [new ViewerCode(), globalThis.fetch];
+  setInterval(() => code.trickle(true), 100);
+  await world.run(3000);
+  globalThis.fetch = () => Promise.reject(new TypeError("refused"));
+  const loads = () => code.load().module.then(() => true, () => false);
+  await knownIssue(async () => assert.ok(await loads()));
+  globalThis.fetch = fromSite;
+  await world.run(100);
+  assert.ok(await loads(), "once the site is back");
 });
