@@ -141,14 +141,16 @@ Result<> check(BroadcastFlags& flags) {
       .and_then([&] { return check_reachable(options.origin.listen, options.config.event.trackers); });
 }
 
-TcpPorts tcp_ports(const BroadcastOptions& options) {
-  TcpPorts ports{{"--control", options.control}};
-  if (!options.page.web.listen) ports.emplace_back("--listen", options.origin.listen);
+ListeningPorts ports_of(const BroadcastOptions& options) {
+  ListeningPorts ports{{"--control", options.control}, {"--listen", options.origin.listen, "UDP"}};
+  if (!options.page.web.listen) ports.push_back({"--listen", options.origin.listen});
   if (!options.origin.standby.partners.empty())
-    ports.emplace_back("--partner", standby::link_address(options.origin.listen));
+    ports.push_back({"--partner", standby::link_address(options.origin.listen)});
   for (const Source& source : options.sources) {
     if (source.kind.starts_with("rtmp") || source.kind.starts_with("whip"))
-      ports.emplace_back("--input", source.address);
+      ports.push_back({"--input", source.address});
+    if (source.kind == "srt" || source.kind == "udp" || source.kind.starts_with("whip"))
+      ports.push_back({"--input", source.address, "UDP"});
   }
   return ports;
 }
@@ -270,7 +272,7 @@ void add_broadcast_command(CLI::App& app) {
   make_role(command, {.check = [flags] { return check(*flags); },
                       .run = [flags](const Report& report) { return run_broadcast(flags->options, report); },
                       .web = &flags->options.page.web,
-                      .tcp_ports = [flags] { return tcp_ports(flags->options); },
+                      .ports = [flags] { return ports_of(flags->options); },
                       .outputs = {{"--events", &options.origin.events}},
                       .folder = &options.origin.data});
 }

@@ -66,15 +66,16 @@ bool covers(const Address& wide, const Address& other) {
 
 // Nothing is bound, since the role may be running.
 Result<> check_ports(const Role& role, const RoleFlags& flags) {
-  TcpPorts ports = role.tcp_ports ? role.tcp_ports() : TcpPorts{};
-  ports.emplace_back("--metrics", flags.metrics);
-  if (role.web != nullptr && role.web->listen) ports.emplace_back("--web", *role.web->listen);
+  ListeningPorts ports = role.ports ? role.ports() : ListeningPorts{};
+  ports.push_back({"--metrics", flags.metrics});
+  if (role.web != nullptr && role.web->listen) ports.push_back({"--web", *role.web->listen});
   for (auto one = ports.begin(); one != ports.end(); ++one) {
     for (auto other = ports.begin(); other != one; ++other) {
-      const Address& a = one->second;
-      const Address& b = other->second;
-      if (a.port != 0 && a.port == b.port && (covers(a, b) || covers(b, a)))
-        return fail("{} and {} both use TCP port {}", other->first, one->first, a.port);
+      const Address& a = one->address;
+      const Address& b = other->address;
+      if (one->protocol == other->protocol && a.port != 0 && a.port == b.port &&
+          (covers(a, b) || covers(b, a)))
+        return fail("{} and {} both use {} port {}", other->flag, one->flag, one->protocol, a.port);
     }
   }
   return {};

@@ -8,8 +8,13 @@
 
 namespace mixcast {
 
-// The TCP addresses that a role listens on, each with its flag.
-using TcpPorts = std::vector<std::pair<std::string, Address>>;
+// An address that a role listens on.
+struct ListeningPort {
+  std::string flag;
+  Address address;
+  std::string protocol = "TCP";
+};
+using ListeningPorts = std::vector<ListeningPort>;
 
 // A command that keeps running.
 struct Role {
@@ -22,8 +27,8 @@ struct Role {
   // none.
   const http::PublicPort* web = nullptr;
   std::function<Result<>()>
-      check_parts;                      // Optional: it fails `mixcast check`. The rest of the role can start.
-  std::function<TcpPorts()> tcp_ports;  // Optional: all but those of --metrics and --web.
+      check_parts;  // Optional: it fails `mixcast check`. The rest of the role can start.
+  std::function<ListeningPorts()> ports;       // Optional: all but those of --metrics and --web.
   std::map<std::string, const Path*> outputs;  // The files that it writes, by flag, besides --trace.
   const Path* folder = nullptr;                // It makes this before it opens those.
 };

@@ -30,6 +30,20 @@ test("a port that is used twice is named", () =>
     assert.match(await check(show, 'control = "127.0.0.1:1935"'), /--control and --input/);
     assert.equal(await check(show, 'metrics = "127.0.0.2:8701"'), "good");
     assert.equal(await check(show, 'metrics = "127.0.0.1:8890"'), "good", "SRT has that port for UDP");
+    for (const kind of ["srt", "udp"]) assert.match(await check(show, "", "--input", `${kind}://0.0.0.0:7700`), /--listen and --input both use UDP port 7700/);
+    assert.match(await check(show, "", "--input", "srt://0.0.0.0:9000", "--input", "whip://0.0.0.0:9000"), /both use UDP port 9000/);
+    assert.equal(await check(show, "", "--input", "srt://0.0.0.0:9000", "--input", "rtmp://0.0.0.0:9000"), "good");
+  }));
+
+test("a viewer's or a relay's file that cannot be written is named", () =>
+  Show.of(async (show) => {
+    const key = show.mixcast("keygen", "--out", "event.key");
+    assert.equal(await key.exited, 0, key.err);
+    for (const role of [["watch", "--no-port-mapping"], ["relay", "--upload-kbps", 5000]]) {
+      const program = show.mixcast("check", ...role, `mixcast://${show.origin}:7700/${key.out.trim()}`, "--events", "no/folder/log");
+      assert.equal(await program.exited, 1);
+      assert.match(program.err, /--events: cannot open/);
+    }
   }));
 
 test("stored settings that cannot be read are named", () =>
