@@ -2,6 +2,7 @@
 
 #include "origin/archive/spooled_event.h"
 
+#include "origin/archive/evidence.h"
 #include "origin/archive/retention.h"
 #include "tests/recording/kept.h"
 #include "tests/recording/trial.h"
@@ -38,6 +39,24 @@ TEST_F(SpooledEvent, IsExportedByTheRecordingThatTheLedgerNames) {
   const Excerpt excerpt{.event = std::to_string(ledger.recording_of(2).ordinal)};
   EXPECT_TRUE(exports(match.stream, excerpt));
   EXPECT_THAT(holes(excerpt), ::testing::IsEmpty());
+}
+
+TEST_F(SpooledEvent, ThatIsAPairsFirstNeedsNobodyToVouchForIt) {
+  std::filesystem::remove_all(folder);
+  std::filesystem::create_directories(folder);
+  last = 0;
+  start(false);
+  ASSERT_TRUE(VouchFile::open(folder));
+  read(show, 0, 100);
+  sweep();
+  end_at(150);
+  Ledger own;
+  for (const bool is_closed : {false, true}) {
+    own.add(1, {.ordered = kShowBegins + 150 * kFrameTime});
+    if (is_closed) own.add(1, {.recording = EventId{}});
+    ASSERT_TRUE(write_ledger(folder, own));
+    EXPECT_EQ(Recording::open(folder, {.event = "1000001"}).value().open_end().has_value(), !is_closed);
+  }
 }
 
 TEST_F(SpooledEvent, InputThatRunsOnAfterAnEndIsNone) {

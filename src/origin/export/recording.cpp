@@ -174,6 +174,8 @@ Result<Recording> Recording::open(const Path& folder, const Excerpt& excerpt, co
   recording.name_absent_standby();
   recording.name_blind_start(catalog);
   recording.judge_end(excerpt, list, *range, catalog, *evidence);
+  // The ledger says that it was ended with nothing published, so no segment's end will ever come.
+  if (sought->is_closed_unpublished() && catalog.events().empty()) recording.open_end_.reset();
   if (!read) recording.note_damage_in(*range, list, catalog, scope.numbers);
   return recording.judge(excerpt, list, *range, asked).map([&] { return std::move(recording); });
 }

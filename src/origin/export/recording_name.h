@@ -18,6 +18,7 @@ class RecordingName {
 
   // Of an event that was only spooled.
   [[nodiscard]] const std::optional<EventSpan>& span() const { return span_; }
+  [[nodiscard]] bool is_closed_unpublished() const { return span_ && ledger_[event_].recording == EventId{}; }
   // Of any other that is named by a number.
   [[nodiscard]] std::uint32_t ordinal() const { return ordinal_; }
 
