@@ -1,6 +1,6 @@
 // An End ends only its own event, and a pair replicates between events too.
 import assert from "node:assert/strict";
-import { readdirSync, rmSync } from "node:fs";
+import { cpSync, readdirSync, renameSync, rmSync } from "node:fs";
 import { join } from "node:path";
 import { describe } from "node:test";
 
@@ -105,6 +105,24 @@ describe("events", { concurrency: true }, () => {
     await until("the primary has written it again", async () => (await read()) !== changed);
     assert.match(await read(), /ended 0/);
     for (const index of [0, 1]) assert.equal((await day.ask(index, "GET", "events/1")).state, "open");
+  });
+
+  story("a lone server that is restored from a backup uses no id again", async (day, show) => {
+    const [data, backup] = ["data0", "backup"].map((name) => join(show.folder, name));
+    for (const match of [1, 2]) {
+      await day.startAlone();
+      await day.play(match, 0);
+      await day.ask(0, "POST", `events/${match}/end`);
+      await day.pair.servers[0].stop();
+      if (match === 1) cpSync(data, backup, { recursive: true });
+    }
+    cpSync(join(data, "event.key.used"), join(backup, "event.key.used"));
+    rmSync(data, { recursive: true });
+    renameSync(backup, data);
+    await day.startAlone();
+    assert.equal((await day.ask(0, "GET", "events")).events.at(-1).id, 3);
+    await day.play(3, 0);
+    for (const match of [3, 1]) assert.deepEqual(await day.ask(0, "POST", `events/${match}/end`), ended(match, match));
   });
 
   story("an End that only the archive has holds, with its recording", async (day, show) => {

@@ -3,6 +3,7 @@
 #include <sstream>
 
 #include "base/crypto/hex.h"
+#include "origin/archive/key_mark.h"
 #include "origin/archive/spooled_event.h"
 #include "platform/os/stop.h"
 
@@ -40,6 +41,14 @@ void add_inherited(Ledger& ledger, const Ledger& inherited) {
   }
 }
 
+// A folder that was restored has missed events, and the key's mark names the last that had video.
+void add_marked(Ledger& ledger, const KeyMark& mark) {
+  const EventId last = mark.found().event;
+  if (ledger.newest() == 0 || number_of(last) <= ledger.newest()) return;
+  ledger.add(number_of(last), {});
+  if (mark.found().number <= mark.ended()) ledger.add(number_of(last), {.recording = last});
+}
+
 EventNumber last_closed(const Ledger& ledger) {
   EventNumber last = 0;
   for (const auto& [event, facts] : ledger.events()) {
@@ -73,6 +82,7 @@ EventStore::EventStore(Config config, Ledger saved, std::optional<standby::Etcd>
       events_{.ledger = saved, .is_current = !etcd_, .is_complete = !etcd_},
       saved_(std::move(saved)) {
   add_inherited(events_.ledger, config_.inheritance().value_or(Ledger{}));
+  if (!etcd_) add_marked(events_.ledger, KeyMark{config_.key_file, config_.key.channel});
   // What the archive adds is stored, and told of, only after start().
   Events first = events_;
   if (const auto catalog = read_catalog(config_.data)) first.ledger.learn_from(*catalog);

@@ -42,6 +42,7 @@ class EventStore {
     EventKey key;
     // What earlier versions have left in the settings. Nothing while that is not known.
     std::function<std::optional<Ledger>()> inheritance;
+    Path key_file;
   };
   using Done = std::function<void(const Outcome<>&)>;
   using OnClosed = std::function<void(EventNumber, EventId recording)>;

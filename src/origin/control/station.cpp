@@ -37,8 +37,9 @@ Result<std::unique_ptr<Station>> Station::open(const BroadcastOptions& options, 
                                      .server = identity.link.trackers.front()});
   });
   if (!store) return fail("{}", store.error());
-  auto events = api::EventStore::open({options.origin.data, options.origin.standby.etcd, identity.key,
-                                       [&settings = **store] { return events_in(settings); }});
+  auto events =
+      api::EventStore::open({options.origin.data, options.origin.standby.etcd, identity.key,
+                             [&settings = **store] { return events_in(settings); }, options.origin.key_file});
   if (!events) return fail("{}", events.error());
   std::unique_ptr<Station> station{new Station{options, identity, std::move(*store), std::move(*events)}};
   const auto kbps = [](Rate rate) { return rate.bits_per_second / 1000; };
