@@ -184,13 +184,6 @@ void EventStore::note_finished(EventNumber event, const Closing& closing) {
   });
 }
 
-void EventStore::note_old_key() {
-  post([this] {
-    if (entered_ == 0) early_jobs_.emplace_back([this] { note_old_key(); });
-    events_.ledger.add(entered_, {.old_key = true});
-  });
-}
-
 void EventStore::note_heard(const standby::Head& head) {
   post([this, head] {
     if (!sync() && std::max(head.event, head.ended) > events_.ledger.newest()) events_.is_complete = false;

@@ -63,8 +63,6 @@ class EventStore {
   void note(EventNumber event, const Ledger::Entry& facts);
   // This server is done with it.
   void note_finished(EventNumber event, const Closing& closing);
-  // This server has admitted an encoder to its event by a replaced stream key.
-  void note_old_key();
   void note_heard(const standby::Head& head);
   // This disk has all that its partners have. `in_office`: the event that a primary serves, or 0.
   void note_level(Instant now, EventNumber in_office);
