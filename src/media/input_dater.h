@@ -73,11 +73,13 @@ class InputDater {
     Duration setback{};       // and the most.
     Pace pace;                // Since then, too.
     Pace usual;               // Before it began.
+    Duration silence{};       // For how long looks have found nothing.
     bool in_doubt = false;
     std::optional<Duration> source_stall;
 
     void note_stall();
     void note_wait(Duration wait);
+    bool outlasts_silence(Duration more);
     // Whether it has gained, or made up for a stall.
     bool note_frame(Duration step, Duration lag);
     [[nodiscard]] Duration patience() const;

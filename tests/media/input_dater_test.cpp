@@ -399,6 +399,50 @@ TEST(InputDater, TheNextEncoderIsLiveThoughTheLastBeganWithALongBurst) {
   }
 }
 
+struct Break : PacedSource, ::testing::Test {
+  void wait_for(Duration span) { write_batch(0, now + span); }
+  void stall_for(Duration span) { dater.look(now += span, false); }
+  void expect_next_encoder_live() {
+    const Instant begun = now;
+    frames = 0;
+    births.clear();
+    write(tables(), 0ms);
+    write_batch(25, now);
+    EXPECT_GE(std::ranges::min(births), begun);
+  }
+};
+
+TEST_F(Break, AStallInItDoesNotAgeTheNextEncoder) {
+  wait_for(6s);
+  stall_for(400ms);
+  wait_for(14s);
+  expect_next_encoder_live();
+}
+
+TEST_F(Break, StallsAllThroughItAgeItBySecondsAtMost) {
+  for (int i = 0; i < 101; ++i) {
+    stall_for(400ms);
+    wait_for(3s);
+  }
+  write(tables(), 0ms);
+  EXPECT_LT(now - births.back(), 7s);
+}
+
+TEST_F(Break, ALongOneEndsTheBacklogWithWhichTheLastEncoderStopped) {
+  stall_for(3s);
+  write_batch(10, now);
+  wait_for(2min);
+  expect_next_encoder_live();
+}
+
+TEST_F(Break, ASourceThatWakesLongAfterAPauseIsStillBehind) {
+  const Instant due = now;
+  stall_for(7s);
+  wait_for(10s);
+  write_batch(25, now);
+  EXPECT_LE(births.back(), due + 1s);
+}
+
 TEST(InputDater, ASourceThatBeginsAfterASlowStartIsLive) {
   Instant now{1h};
   InputDater dater{now - 8s};
