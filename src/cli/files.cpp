@@ -10,6 +10,7 @@
 #include "origin/archive/retention.h"
 #include "origin/archive/rung_names.h"
 #include "origin/export/export.h"
+#include "origin/export/listing.h"
 #include "origin/export/stored_takes.h"
 #include "origin/past/site_export.h"
 
@@ -37,9 +38,9 @@ Result<> print_line(const std::string& line) {
   return print(std::as_bytes(std::span<const char>{line + '\n'}));
 }
 
-Result<> print_entry(const Segment& segment) {
-  return print_line(fmt::format(R"({{"segment":{},"bytes":{},"sha256":"{}"}})", segment.id, segment.size,
-                                sha256_hex(segment.media)));
+std::string entry_for(const Segment& segment) {
+  return fmt::format(R"({{"segment":{},"bytes":{},"sha256":"{}"}})", segment.id, segment.size,
+                     sha256_hex(segment.media));
 }
 
 Result<> print_media(const Segment& segment) { return print(std::as_bytes(std::span{segment.media})); }
@@ -54,7 +55,11 @@ Result<> weigh(const char* what, const std::vector<std::string>& missing, const 
 }
 
 Result<> print_list(const ArchiveFlags& flags) {
-  return list_segments(flags.data, print_entry).and_then([&](const std::set<std::string>& holes) {
+  const SegmentLines listing = take_listing(flags.data, entry_for);
+  for (const std::string& line : listing.lines) {
+    if (auto printed = print_line(line); !printed) return printed;
+  }
+  return listing.holes.and_then([&](const std::set<std::string>& holes) {
     return weigh("list", {holes.begin(), holes.end()}, flags);
   });
 }
