@@ -6,6 +6,8 @@
 
 **Cause.** The new rule for a cut-off edge believed the tracker, whose newest number includes segments that the origin withholds until a keyframe.
 
-**Fix.** An edge waits while the other edges that answer stand still too. A sole edge or relay still believes the tracker. Telling trackers the newest number that was pushed would mend that as well, and was not tried.
+**Fix.** An edge waits while the other edges that answer stand still too. That left a sole edge or relay believing the tracker. So the origin also sets its announcement's flag for an awaited keyframe while it withholds, and a tracker's progress ignores such announcements. The published number is unchanged, since later runs number by it. A second number would have changed the wire.
 
-**Test.** `ServerWithoutVideo.WaitsWhileOnlyTheTrackerGoesOn…`.
+**Cost.** After an exact splice, a sole edge that is cut off learns it only from the next keyframe on.
+
+**Test.** `ServerWithoutVideo.WaitsWhileOnlyTheTrackerGoesOn…`, `relay.SoleEdge.*`.

@@ -37,7 +37,7 @@ void FeedWatch::hear(const Address& from, const tracking::Progress& answer) {
 }
 
 Outage FeedWatch::outage() const {
-  // Trackers also count segments that the origin withholds until a keyframe, so other edges know better.
+  // Viewers gain nothing at other edges that stand still too.
   const bool edges_wait =
       !wait_.edge_goes_on && wait_.edge_answered && wait_.length - *wait_.edge_answered < kPatience;
   if (!edges_wait && wait_.first_news && wait_.last_news - *wait_.first_news >= kPatience)

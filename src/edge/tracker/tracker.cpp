@@ -194,6 +194,7 @@ void Tracker::handle_announce(Instant now, const Datagram& datagram, const Annou
     if (accepted) level_ = held->claim.level;
     if (accepted)
       one_quality_ = level_.ladder.empty() && held->claim.published != 0 && !announce.awaits_keyframe;
+    if (accepted && !announce.awaits_keyframe) newest_ = std::max(newest_, held->claim.published);
     if (accepted) roster_.set_net_cap(held->claim.net_cap);
     if (accepted) edges_.set_revoked(held->claim.revoked_edges);
     if (const auto keys = origin_.ticket_keys(); accepted && keys && announce.secrets)

@@ -192,8 +192,8 @@ class Tracker final : public Node {
   tracking::Ledger ledger_;
   std::map<Rung, tracking::Ledger> rung_ledgers_;
   Level level_;
-  Rate usual_claim_;  // Of an uplink, in a ladder.
-  SegmentId newest_ = 0;
+  Rate usual_claim_;      // Of an uplink, in a ladder.
+  SegmentId newest_ = 0;  // That was pushed.
   Rung lent_rung_ = kWholeStream;
   bool one_quality_ = false;  // The origin has published without a ladder.
   tracking::Outbox outbox_;

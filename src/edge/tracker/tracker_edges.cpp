@@ -68,8 +68,7 @@ void Tracker::handle_edge(Instant now, const Address& from, const SignedEdgeRepo
 }
 
 void Tracker::tell_progress(Instant now, const Address& to, const Progress& question) {
-  if (!question.is_answer)
-    send(now, to, Progress{question.token, true, config_.shard_relay ? newest_ : published(now)});
+  if (!question.is_answer) send(now, to, Progress{question.token, true, newest_});
 }
 
 void Tracker::ask_for_edge_list(Instant now) {

@@ -99,7 +99,9 @@ std::optional<Dealing> Origin::publish(Instant now, const Segment& segment,
     withheld_until_.reset();
     go_on(now);
   }
-  if (withheld_until_ || announcer_.event_time(now) - segment.born >= oldest_pushed()) return std::nullopt;
+  const bool withholds = withheld_until_ || announcer_.event_time(now) - segment.born >= oldest_pushed();
+  announcer_.set_withholding(withholds);
+  if (withholds) return std::nullopt;
   const auto waited = waited_.find(segment.id);
   const OriginSwarm::Context context = this->context(now, waited != waited_.end() ? waited->second : 0ms);
   const std::optional<ChunkMark> mark = is_transport_stream(segment) ? chunker_.mark(segment) : std::nullopt;

@@ -443,7 +443,7 @@ Announce Announcer::announcement(Instant now, Session& session) {
   Announce announce{.token = session.matcher.token(),
                     .sent_us = session.matcher.stamp(now),
                     .has_tickets = secrets_.has_value(),
-                    .awaits_keyframe = published_ != 0 && !has_keyframe_};
+                    .awaits_keyframe = published_ != 0 && (!has_keyframe_ || withholds_)};
   if (secrets_ && session.key) announce.secrets = secrets_->wrap(*crypto_, *session.key);
   if (beacon_ && now - session.heard < CookieJar::kLifetime) {
     announce.signed_claim = sign_claim(*crypto_, config_.key,

@@ -56,6 +56,8 @@ class Announcer {
   void note_published(SegmentId id) { published_ = id; }
   // Only a run's first keyframe shows whether it has a ladder.
   void note_keyframe() { has_keyframe_ = true; }
+  // Whether the newest segment was published without being pushed.
+  void set_withholding(bool withholds) { withholds_ = withholds; }
   // Of the runs before ours, as far as trackers and viewers have told, also since we began: the highest
   // number that was published, and the highest that ended an event. 0 if there is none. A rival that has won
   // counts too.
@@ -165,6 +167,7 @@ class Announcer {
   SegmentId published_ = 0;
   SegmentId published_before_ = 0;
   bool has_keyframe_ = false;
+  bool withholds_ = false;
   SegmentId ended_before_ = 0;
   int spare_lanes_ = 0;
   Level level_;
