@@ -23,5 +23,17 @@ TEST(ForwardedFor, IsIgnoredFromOtherMachinesAndIfItIsNoAddress) {
   EXPECT_EQ(client_named("X-Forwarded-For:"), "127.0.0.1:9");
 }
 
+TEST(ForwardedFor, ACacheHasNoAgentOfItsOwn) {
+  const auto agent = [](const std::string& rest, std::string_view caller = "10.0.0.1:9") {
+    return agent_of(parse_head("GET / HTTP/" + rest + "\r\nUser-Agent: tv\r\n\r\n").value(),
+                    Address::parse(caller).value());
+  };
+  EXPECT_EQ(agent("1.1"), "tv");
+  EXPECT_EQ(agent("1.1\r\nVia: 1.1 Caddy\r\nX-Forwarded-For: 192.0.2.1", "127.0.0.1:9"), "tv");
+  for (const char* cache :
+       {"1.0", "1.1\r\nVia: 1.1 a", "1.1\r\nCDN-Loop: a", "1.1\r\nX-Forwarded-For: 192.0.2.1"})
+    EXPECT_EQ(agent(cache), "") << cache;
+}
+
 }  // namespace
 }  // namespace mixcast::http

@@ -5,6 +5,7 @@
 #include "edge/http/page_site.h"
 #include "media/chunker.h"
 #include "tests/relay/pieces.h"
+#include "tests/support/known_issue.h"
 #include "tests/support/packets.h"
 
 namespace mixcast::testing {
@@ -109,6 +110,22 @@ TEST_F(HlsChanges, APlayerKeepsItsKindOfPlaylistWhenALadderBeginsOrEnds) {
   EXPECT_THAT(get("/live.m3u8").body, HasSubstr("\n1010.ts"));
   EXPECT_THAT(get("/low/live.m3u8", 2).body, HasSubstr("\n1010-of-auto.ts"));
   EXPECT_EQ(packets_in("/low/1010-of-auto.ts"), 4);
+}
+
+TEST_F(HlsChanges, ANewPlayerAtAnEarlierOnesAddressGetsTheMasterPlaylist) {
+  const auto playlist_for = [&](const std::string& agent, std::uint16_t port) {
+    return site.serve_hls({.from = Address::v4(1, port), .path = "/live.m3u8", .agent = agent}).body;
+  };
+  announce(100, {});
+  play(100, 140, {4});
+  ASSERT_THAT(playlist_for("television", 1), HasSubstr("EXTINF"));
+  announce(100, three);
+  play(140, 181, {3, 2, 1});
+  const std::string master = get("/live.m3u8", 2).body;
+  ASSERT_THAT(master, Not(HasSubstr("EXTINF")));
+  EXPECT_EQ(playlist_for("phone", 2), master);
+  EXPECT_THAT(playlist_for("television", 1), HasSubstr("EXTINF"));
+  known_issue([&] { EXPECT_EQ(playlist_for("television", 3), master) << "a second one of the same make"; });
 }
 
 TEST_F(HlsChanges, ARelayThatHasMissedAnEndListsNoneOfThatEventOnceTheNextOnesVideoComes) {

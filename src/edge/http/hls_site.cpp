@@ -11,6 +11,7 @@ using ticket::Flaw;
 
 constexpr std::string_view kTicketOption = "ticket=";
 constexpr std::size_t kMostPlayers = 100'000;
+constexpr std::size_t kMostPrograms = 64;
 // By then, a server that the player has left holds its seat no more.
 constexpr Duration kSeatWait = tracking::kSeatLease + 5s;
 
@@ -76,7 +77,7 @@ Duration HlsSite::still_wanted(Instant host_time) const {
 http::Response HlsSite::route(Instant host_time, EventTime now, const http::Request& request) {
   if (!request.path.starts_with('/')) return http::not_found();
   const std::string_view path = std::string_view{request.path}.substr(1);
-  if (entry_.open) return serve(host_time, path, {request.from.ip});
+  if (entry_.open) return serve(host_time, path, request);
   if (path == kHlsPlaylistName && !checks_.take(host_time, request.from))
     return {.status = 429, .body = "too many tickets at once\n"};
   if (path == kHlsPlaylistName) return open_session(now, request);
@@ -100,7 +101,7 @@ http::Response HlsSite::route(Instant host_time, EventTime now, const http::Requ
   // A chunk cannot be taken back, so the trackers answer first.
   if (standing != Standing::kGranted)
     return held(unavailable("the ticket is being checked"), kSeatWait, 50ms);
-  return serve(host_time, file, {request.from.ip});
+  return serve(host_time, file, request);
 }
 
 tl::expected<void, http::Response> HlsSite::take_up(Instant host_time, EventTime now, std::string_view folder,
@@ -133,21 +134,23 @@ const Hls* HlsSite::stream_at(std::string_view path) const {
   return path.find('/') == std::string_view::npos ? &hls_ : ladder_.rung_at(path);
 }
 
-http::Response HlsSite::serve(Instant now, std::string_view name, const Address& player) {
-  if (file_of(name) == kHlsPlaylistName) return serve_playlist(now, name, player);
+http::Response HlsSite::serve(Instant now, std::string_view name, const http::Request& request) {
+  if (file_of(name) == kHlsPlaylistName) return serve_playlist(now, name, request);
   const auto chunk = stream_at(name) == &hls_ ? hls_.chunk(name) : ladder_.chunk(name);
   if (chunk == nullptr) return http::not_found();
   return {.type = "video/mp2t", .shared_body = http::SharedBody{*chunk, chunk}};
 }
 
-http::Response HlsSite::serve_playlist(Instant now, std::string_view name, const Address& player) {
+http::Response HlsSite::serve_playlist(Instant now, std::string_view name, const http::Request& request) {
   if (now - swept_ > HlsSessions::kIdle) {
     swept_ = now;
     std::erase_if(players_, [&](const auto& each) { return each.second <= now; });
   }
   const Hls* stream = stream_at(name);
   if (stream == nullptr) return http::not_found();
-  const std::pair listener{player, std::string{name.substr(0, name.find('/'))}};
+  // One address can fill only so many places.
+  const std::size_t program = stream == &hls_ ? std::hash<std::string>{}(request.agent) % kMostPrograms : 0;
+  const std::tuple listener{Address{request.from.ip}, std::string{name.substr(0, name.find('/'))}, program};
   const auto known = players_.find(listener);
   if (known == players_.end() || known->second <= now) {
     if (ladder_.is_on() ? !ladder_.is_playlist(name) : stream != &hls_) return http::not_found();

@@ -37,8 +37,9 @@ class HlsSite {
   [[nodiscard]] tl::expected<void, http::Response> take_up(Instant host_time, EventTime now,
                                                            std::string_view folder, const Address& from);
   [[nodiscard]] http::Response open_session(EventTime now, const http::Request& request);
-  [[nodiscard]] http::Response serve(Instant now, std::string_view name, const Address& player);
-  [[nodiscard]] http::Response serve_playlist(Instant now, std::string_view name, const Address& player);
+  [[nodiscard]] http::Response serve(Instant now, std::string_view name, const http::Request& request);
+  [[nodiscard]] http::Response serve_playlist(Instant now, std::string_view name,
+                                              const http::Request& request);
   // Null if no stream has that folder.
   [[nodiscard]] const Hls* stream_at(std::string_view path) const;
 
@@ -46,8 +47,9 @@ class HlsSite {
   Hls hls_;
   std::optional<SegmentId> end_;  // One past the last segment of `hls_`.
   HlsLadder ladder_;
-  // Which address has lately had which media playlist. Those keep it when the ladder changes.
-  std::map<std::pair<Address, std::string>, Instant> players_;
+  // Which address has lately had which media playlist, and by which program (a hash). Those keep it when the
+  // ladder changes.
+  std::map<std::tuple<Address, std::string, std::size_t>, Instant> players_;
   Instant swept_ = kLongAgo;
   Instant last_served_ = kLongAgo;
   EntryRule entry_;

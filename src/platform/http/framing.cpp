@@ -27,6 +27,10 @@ Address client_of(const RequestHead& head, const Address& caller) {
   return head.forwarded_for && caller.is_loopback() ? Address{head.forwarded_for->ip, caller.port} : caller;
 }
 
+std::string agent_of(const RequestHead& head, const Address& caller) {
+  return !head.is_proxied || (head.forwarded_for && caller.is_loopback()) ? head.agent : "";
+}
+
 std::optional<RequestHead> parse_head(std::string_view text) {
   beast::http::request_parser<beast::http::empty_body> parser;
   parser.body_limit(UINT64_MAX);
@@ -37,17 +41,22 @@ std::optional<RequestHead> parse_head(std::string_view text) {
   const auto& request = parser.get();
   const std::string target = request.target();
   const std::size_t mark = target.find('?');
-  RequestHead head{.request = {.method = request.method_string(),
-                               .path = target.substr(0, mark),
-                               .query = mark == std::string::npos ? "" : target.substr(mark + 1),
-                               .host = request["Host"],
-                               .origin = request["Origin"],
-                               .fetch_site = request["Sec-Fetch-Site"],
-                               .fetch_dest = request["Sec-Fetch-Dest"],
-                               .authorization = request["Authorization"]},
-                   .keep_alive = request.keep_alive(),
-                   .has_body = !parser.is_done(),
-                   .expects_continue = beast::iequals(request["Expect"], "100-continue")};
+  RequestHead head{
+      .request = {.method = request.method_string(),
+                  .path = target.substr(0, mark),
+                  .query = mark == std::string::npos ? "" : target.substr(mark + 1),
+                  .host = request["Host"],
+                  .origin = request["Origin"],
+                  .fetch_site = request["Sec-Fetch-Site"],
+                  .fetch_dest = request["Sec-Fetch-Dest"],
+                  .authorization = request["Authorization"]},
+      .agent = request.count("CDN-Loop") > 0 ? "" : request["User-Agent"],
+      // nginx adds no field, but asks in HTTP/1.0.
+      .is_proxied = request.version() < 11 ||
+                    request.count("Via") + request.count("Forwarded") + request.count("X-Forwarded-For") > 0,
+      .keep_alive = request.keep_alive(),
+      .has_body = !parser.is_done(),
+      .expects_continue = beast::iequals(request["Expect"], "100-continue")};
   for (const auto& field : request) {
     const auto added = head.fields.emplace(field.name_string(), field.value());
     if (beast::iequals(added->first, "X-Forwarded-For")) head.forwarded_for = last_address_in(added->second);

@@ -15,6 +15,8 @@ struct RequestHead {
   Request request;  // Without `from`.
   std::multimap<std::string, std::string> fields;
   std::optional<Address> forwarded_for;  // The last in X-Forwarded-For, which the nearest proxy has written.
+  std::string agent;
+  bool is_proxied = false;
   bool keep_alive = false;
   bool has_body = false;
   bool expects_continue = false;
@@ -25,6 +27,8 @@ struct RequestHead {
 
 // Who asks: the caller, or whom it names if it is a proxy on this machine. Any other could name anyone.
 [[nodiscard]] Address client_of(const RequestHead& head, const Address& caller);
+// The client's User-Agent. Empty if the client seems to be a cache, which gives one answer to all programs.
+[[nodiscard]] std::string agent_of(const RequestHead& head, const Address& caller);
 
 // Reads a request's body, by its length or in chunks. It reads to the end also beyond the limit, since a
 // client that is still sending would miss the refusal.

@@ -25,6 +25,7 @@ struct Request {
   std::string fetch_site;
   std::string fetch_dest;
   std::string authorization;
+  std::string agent;  // See agent_of().
   // See ServerOptions::max_body_bytes. A body that is too large is left out.
   std::string body;
   bool body_is_too_large = false;

@@ -82,6 +82,7 @@ asio::awaitable<std::optional<RequestHead>> read_request(Connection& connection,
   }
   connection.set_deadline(kNever);
   head->request.from = client_of(*head, connection.caller());
+  head->request.agent = agent_of(*head, connection.caller());
   co_return head;
 }
 
