@@ -39,6 +39,18 @@ TEST_F(PastOfAPair, AServerThatHasNotCaughtUpGivesNoHead) {
   EXPECT_TRUE(slice_at(10s)->is_final);
 }
 
+TEST_F(PastOfAPair, OnlyAServerThatHasCaughtUpSaysThatNoEventHasBegun) {
+  const auto refuses = [&] { return source->fetch_head("", {}).kind == past::Answer::Kind::kLater; };
+  open(24h, kShowBegins + 1h);
+  source->set_horizon(Horizon::unknown());
+  EXPECT_TRUE(refuses()) << "with an empty disk";
+  copy(first);
+  end_after(first.back());
+  EXPECT_TRUE(refuses()) << "with the event before";
+  reach(first.back(), first.back());
+  EXPECT_EQ(head().event, "");
+}
+
 TEST_F(PastOfAPair, WhatASuccessorMayReplaceIsOfferedButNotFinal) {
   store(first);
   reach(first.back(), first[120]);

@@ -15,6 +15,7 @@ class HorizonOfAPair : public ::testing::Test, protected Show {
     for (const Host host : {kA, kB}) {
       EXPECT_LT(age(horizon(host).published.born), 300ms) << host;
       EXPECT_LT(age(horizon(host).settled), 300ms) << host;
+      EXPECT_FALSE(horizon(host).may_lack_event) << host;
     }
   }
 };
@@ -53,7 +54,10 @@ TEST_F(HorizonOfAPair, IsUnknownAtARestartedServerUntilThatHasCaughtUp) {
   run_for(20s);
   cut(kA, {kB}, Paths::kTcp);
   start(kA);
-  run_for(5s);
+  for (Duration waited{}; waited < 5s; waited += 1ms) {
+    run_for(1ms);
+    ASSERT_TRUE(horizon(kA).may_lack_event) << waited.count();
+  }
   EXPECT_EQ(horizon(kA).published.number, 0);
   paths = {};
   run_for(30s);

@@ -11,8 +11,10 @@ struct Horizon {
   Witness published{INT64_MAX, EventTime::max()};
   // No successor will publish a version of its own of what was born by then.
   EventTime settled = EventTime::max();
+  // A partner may have an event that has yet to reach this archive.
+  bool may_lack_event = false;
 
-  [[nodiscard]] static Horizon unknown() { return {{}, {}}; }
+  [[nodiscard]] static Horizon unknown() { return {{}, {}, true}; }
 };
 
 }  // namespace mixcast

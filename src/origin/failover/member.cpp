@@ -112,10 +112,12 @@ void Member::widen_horizon(Instant now) {
   const Record& record = registrar_.record();
   const Progress stored = copier_.shelf().stored();
   const auto widen = [&](Witness published, EventTime settled) {
-    horizon_ = {{std::max(horizon_.published.number, published.number),
-                 std::max(horizon_.published.born, published.born)},
-                std::max(horizon_.settled, settled)};
+    horizon_.published = {std::max(horizon_.published.number, published.number),
+                          std::max(horizon_.published.born, published.born)};
+    horizon_.settled = std::max(horizon_.settled, settled);
   };
+  horizon_.may_lack_event =
+      state().role != Role::kActing && (completeness_.incomplete() || !has_heard_since(kLongAgo + 1us));
   if (state().role == Role::kActing) {
     const auto& waiting = clearance.waiting();
     const Witness cleared = waiting.empty()

@@ -274,10 +274,11 @@ std::optional<Reserve::Reach> Reserve::reach_by_tie(const Version& theirs, const
   const std::int64_t to = std::max<std::int64_t>(first_born_after(Instant{twin.born + kAroundSplice}),
                                                  next ? from + *next + kTsPacketBytes : twin.end);
   const ByteView published = theirs.media;
-  auto [position, lead] =
-      joiner::resume({published.first(last.video_begin), published.subspan(last.video_begin)},
-                     input_between(from, to), twin.video_begin - from, next, fit.offset);
-  return Reach{from + static_cast<std::int64_t>(position), splice, 0, std::move(lead)};
+  auto resumption = joiner::resume({published.first(last.video_begin), published.subspan(last.video_begin)},
+                                   input_between(from, to), twin.video_begin - from, next, fit.offset);
+  if (!resumption) return Reach{twin.end};
+  return Reach{from + static_cast<std::int64_t>(resumption->position), splice, 0,
+               std::move(resumption->lead)};
 }
 
 // Where our input lacks the last published picture: how much of it lies before that, or -1 if it is another

@@ -30,6 +30,7 @@ Bytes KeyframeAligner::flush() {
 void KeyframeAligner::add(const TsPacket& packet, Bytes& out) {
   const PacketReading& reading = reader_.add(packet);
   if (reading.tables_changed) follow_tables(out);
+  has_loss_ |= continuity_.follows_gap(packet);
   const auto video = std::ranges::find(videos_, packet.pid(), &Video::pid);
   if (reading.is_table && holds_tables_) {
     append(tables_, packet.bytes());
@@ -50,6 +51,7 @@ void KeyframeAligner::add(const TsPacket& packet, Bytes& out) {
     append(out, packet.bytes());
   }
   for (const AccessUnit& picture : reading.begun) {
+    if (std::exchange(has_loss_, false) && video->dts) follow_gap(*video->dts, picture.dts);
     video->dts = latest_dts_ = picture.dts;
     if (!moment_ && !video->held.empty()) moment_ = picture.pts;
   }
@@ -67,6 +69,15 @@ void KeyframeAligner::follow_tables(Bytes& out) {
                      std::ranges::any_of(videos_, [](const Video& each) { return each.dts.has_value(); });
   videos_.clear();
   for (const ElementaryStream& video : videos) videos_.push_back({video.pid});
+}
+
+// The programs that kept pace until a gap in the input have not stopped.
+void KeyframeAligner::follow_gap(std::int64_t from, std::int64_t to) {
+  for (Video& video : videos_) {
+    if (video.dts && std::abs(ticks_between(*video.dts, from)) <= kFarthest &&
+        ticks_between(*video.dts, to) > 0)
+      video.dts = to - 1;
+  }
 }
 
 bool KeyframeAligner::awaits(const Video& video) const {

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "media/continuity.h"
 #include "media/stream_reader.h"
 
 namespace mixcast::ingest {
@@ -27,10 +28,13 @@ class KeyframeAligner {
 
   void add(const TsPacket& packet, Bytes& out);
   void follow_tables(Bytes& out);
+  void follow_gap(std::int64_t from, std::int64_t to);
   [[nodiscard]] bool awaits(const Video& video) const;
   void release(Bytes& out);
 
   StreamReader reader_;
+  Continuity continuity_;
+  bool has_loss_ = false;  // Since the latest picture began.
   std::vector<Video> videos_;
   bool holds_tables_ = false;
   bool tables_are_news_ = false;        // Those held have changed in mid-stream.

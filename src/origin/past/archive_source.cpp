@@ -50,12 +50,13 @@ class SliceCutter final : public ArchiveSource {
     lock.unlock();
     auto map = EventMap::read(options_.folder, before->map);
     if (!map) return {};
-    if (map->is_closed()) horizon = {};
+    if (map->is_closed()) horizon = {.may_lack_event = horizon.may_lack_event};
     const bool is_on = !map->keyframes().empty() && !was_over(*map->event());
     if (is_on && horizon.published.number == 0) return {};
     const Head head = is_on ? head_of(*map, horizon.published, before->head) : Head{.to = opened_};
     lock.lock();
     view_ = std::make_shared<const View>(View{std::move(*map), head, horizon.settled});
+    if (head.event.empty() && horizon.may_lack_event) return {};
     return {Kind::kFound, sign_head(options_.key, head), false, head};
   }
 
