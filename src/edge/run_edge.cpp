@@ -66,13 +66,15 @@ class EdgeHost {
  private:
   Result<> serve(const ViewerConfig& feeder) {
     ViewerOptions relay{.listen = feeder_port_};
+    Instant last_media = kLongAgo;  // An event's end is a segment too, but an empty one.
     relay.on_verified = [&](const HeldSegment& segment) {
       const auto body = std::make_shared<const Body>(*segment.body());
+      if (!body->media().empty()) last_media = host_now();
       for (ShardThread& shard : shards_) shard.add(body, segment.seal_signature());
     };
     Feeder* running = nullptr;
     relay.on_stats = [&](const ViewerStats& stats) {
-      take_stock(stats);
+      take_stock(stats, last_media);
       if (!standing_) running->handle_stop(host_now());
     };
     if (site_) site_->attach(relay);
@@ -152,10 +154,10 @@ class EdgeHost {
     return fmt::format("{}://{}/", options_.web.certificate ? "https" : "http", site.to_string());
   }
 
-  void take_stock(const ViewerStats& stats) {
+  void take_stock(const ViewerStats& stats, Instant last_media) {
     tell_status({.report = coordinator_->report(),
                  .shards = survey_.shards,
-                 .has_stream = host_now() - feeder_->store().last_verified() < 1s,
+                 .has_stream = host_now() - last_media < 1s,
                  .ticket_flaw = stats.ticket_flaw,
                  .lacks_secrets = feeder_->trackers().wallet().pass() != nullptr && !stats.entry.issuer});
   }
