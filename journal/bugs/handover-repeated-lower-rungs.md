@@ -10,6 +10,8 @@
 
 **Fix.** After lost packets, the aligner still awaits the programs that kept pace until then. That cannot be enough, since a gap may swallow the top keyframe alone. So the splice also compares each lower rung. What is not out yet goes first, as for audio. If a picture that is out may come again, the splice is at the next keyframe.
 
+**Wrong guess.** That the next keyframe is always safe. Without the top rung's, the lower rungs' late keyframes begin a keyframe segment of their own, and the splice went on with just the pictures that were out. It now passes over those.
+
 **Not chosen.** Leaving the repeated packets out would keep the splice exact. But a segment would then no longer be one piece of its take, on which the export and the spool rely. Transcoded rungs are not compared, since each server makes its own pictures.
 
 **Cost.** Viewers wait for the next keyframe if a handover comes within a few frames of a gap that took only some of one moment's keyframes from a server. The same holds if what the lower rungs lack exceeds a segment, 62 kB.

@@ -41,6 +41,7 @@ Bytes track_from(const Bytes& stream, int pid, std::int64_t dts) {
 class LadderSplice : public ::testing::Test {
  protected:
   static constexpr int kKeyframe = 120;
+  static constexpr const char* kOneRate = "-r 60 -fps_mode cfr";
 
   void encode(const std::string& options = "") {
     stream = encode_ladder("-bf 2 -force_key_frames 'expr:gte(t,n_forced)' " + options);
@@ -49,9 +50,10 @@ class LadderSplice : public ::testing::Test {
     }
   }
 
-  [[nodiscard]] Bytes with_gap_until(int picture) const {
+  [[nodiscard]] Bytes with_gap_until(int picture, std::size_t more_packets = 0) const {
     Bytes input{stream.data(), pictures[picture - 50].bytes().data()};
-    input.insert(input.end(), pictures[picture].bytes().data(), stream.data() + stream.size());
+    input.insert(input.end(), pictures[picture].bytes().data() + more_packets * kTsPacketBytes,
+                 stream.data() + stream.size());
     return input;
   }
 
@@ -70,7 +72,10 @@ class LadderSplice : public ::testing::Test {
       if (!track_from(out, kVideoPid, *pictures[kKeyframe + 12].dts()).empty()) break;
       SCOPED_TRACE(++tried);
       standby::Reserve reserve;
-      for (const Cut& cut : ours) reserve.add(cut);
+      for (Cut cut : ours) {
+        reserve.align_timestamps(cut);
+        reserve.add(cut);
+      }
       for (const Segment& segment : numbered({theirs.begin(), end}, 1)) reserve.note_published(segment);
       const Splice splice = reserve.splice(0s, kLongAgo, false);
       EXPECT_TRUE(splice == Splice::kExact || splice == Splice::kAtKeyframe);
@@ -78,8 +83,8 @@ class LadderSplice : public ::testing::Test {
       while (const auto cut = reserve.poll_cut()) std::ranges::copy(cut->media, std::back_inserter(out));
       for (const int pid : {kVideoPid, kVideoPid + 1, kVideoPid + 2}) {
         expect_no_repeat(out, pid);
-        EXPECT_TRUE(splice != Splice::kExact ||
-                    track_from(out, pid, from + 1) == track_from(stream, pid, from + 1))
+        const std::int64_t whole = pid == kVideoPid ? from : *pictures[kKeyframe].dts();
+        EXPECT_TRUE(splice != Splice::kExact || track_from(out, pid, whole) == track_from(stream, pid, whole))
             << pid;
       }
     }
@@ -100,7 +105,7 @@ class LadderSplice : public ::testing::Test {
 };
 
 TEST_F(LadderSplice, IsExactAfterAGapThatEndsAtAKeyframe) {
-  encode("-r 60");
+  encode(kOneRate);
   EXPECT_EQ(hand_over(stream, with_gap_until(kKeyframe), kKeyframe), 0);
   EXPECT_EQ(hand_over(with_gap_until(kKeyframe), stream, kKeyframe), 0);
 }
@@ -113,13 +118,13 @@ TEST_F(LadderSplice, NoLowerRungIsLostOrRepeatedIfOneServerLostItsKeyframe) {
 }
 
 TEST_F(LadderSplice, RepeatsNoLowerRungIfTheSuccessorLostTheTopKeyframe) {
-  encode();
-  EXPECT_LE(hand_over(stream, with_gap_until(kKeyframe + 1), kKeyframe + 1), 8);
+  encode(kOneRate);
+  EXPECT_LE(hand_over(stream, with_gap_until(kKeyframe, 1), kKeyframe + 1), 8);
 }
 
 TEST_F(LadderSplice, LosesNoLowerRungIfThePredecessorLostTheTopKeyframe) {
-  encode();
-  EXPECT_EQ(hand_over(with_gap_until(kKeyframe + 1), stream, kKeyframe + 1), 0);
+  encode(kOneRate);
+  EXPECT_EQ(hand_over(with_gap_until(kKeyframe, 1), stream, kKeyframe + 1), 0);
 }
 
 TEST_F(LadderSplice, IsExactWithoutAGap) {

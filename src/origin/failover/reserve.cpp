@@ -16,6 +16,8 @@ constexpr Duration kHabit = 30s;
 constexpr Duration kAdvisedInterval = 2s;
 // No muxer holds audio back for so long.
 constexpr Duration kAroundSplice = 3s;
+// A lower rung's keyframe is held for less than this, where the input has lost the top rung's.
+constexpr Duration kHeldKeyframe = 600ms;
 constexpr Duration kTieInterval = 4s;
 constexpr Duration kUntiedInterval = 500ms;
 constexpr std::int64_t kMostBytes = 128 << 20;
@@ -25,6 +27,16 @@ bool begins_picture(const Segment& segment) {
   joiner::PictureIndex index;
   index.add(segment.media, {});
   return !index.pictures().empty();
+}
+
+bool begins_with_lower_rung(const Cut& cut, const ProgramTables& tables) {
+  const std::vector<ElementaryStream> videos = tables.videos();
+  if (videos.size() < 2) return false;
+  for (const TsPacket packet : ts_packets(cut.media)) {
+    const auto video = std::ranges::find(videos, packet.pid(), &ElementaryStream::pid);
+    if (video != videos.end() && packet.dts()) return video != videos.begin();
+  }
+  return false;
 }
 
 // The best tie of that published shot: a proved one, and of a loop's rounds the nearest.
@@ -143,8 +155,13 @@ Reserve::Splice Reserve::splice(Duration offset, Instant fallback, bool same_run
 
   const bool exact = reach.splice == Splice::kExact || reach.splice == Splice::kLikely;
   if (exact) split_at(reach.position);
-  const auto first = std::ranges::find_if(cuts_, [&](const Held& held) {
-    return held.position >= reach.position && (exact || held.cut.keyframe);
+  const auto reached = std::ranges::lower_bound(cuts_, reach.position, {}, &Held::position);
+  const auto may_be_out = [&](const Cut& cut) {
+    return reach.segment != 0 && cut.born - reached->cut.born < kHeldKeyframe &&
+           begins_with_lower_rung(cut, tables_);
+  };
+  const auto first = std::find_if(reached, cuts_.end(), [&](const Held& held) {
+    return exact || (held.cut.keyframe && !may_be_out(held.cut));
   });
   if (!exact && first == cuts_.end()) return Splice::kNotYet;
   next_ = first - cuts_.begin();
