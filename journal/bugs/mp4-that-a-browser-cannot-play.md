@@ -13,6 +13,9 @@ FFmpeg fills the gaps of a track that is encoded anew and has no silent frame.
 The new test showed an older fault, with AAC too: if the rate changes in a track's first 5 s, FFmpeg 5 dates the first frame by the later rate, here 0.16 s late.
 Skipping its estimate of the duration did not help. A probe of 0.1 s does.
 
+The first fix made a rising rate worse, as the check of the fixes found: FFmpeg 5 gives the first MPEG frame after a change the old rate, which multiplies its time,
+and the muxer then squeezes all later sound in behind it. The test had only a falling rate. Each format is now an input of its own, as each layout of Opus is.
+
 **Still open.** A site only warns, and names the codec. The site is written without FFmpeg, so a fix must encode the track and read it back in step with the pictures.
 Refusing would be wrong, since VLC and Safari play some of these sites.
 

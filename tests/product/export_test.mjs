@@ -144,7 +144,7 @@ async function assertSoundLasts(show, file, seconds) {
   assert.ok(played >= seconds && Math.abs(played - (times.at(-1) - times[0])) < 0.1, `${played} s from ${times[0]} to ${times.at(-1)}`);
 }
 
-for (const [codec, change] of [["libmp3lame", "-ar 44100"], ["mp2", "-ac 2"], ["aac", "-ar 32000"]]) {
+for (const [codec, change] of [["libmp3lame", "-ar 44100"], ["mp2 -ar 16000", "-ar 48000"], ["mp2", "-ac 2"], ["aac", "-ar 32000"]]) {
   test(`${codec} that goes on with ${change} is encoded anew, and either part alone is copied`, () =>
     Show.of(async (show) => {
       await record(show, `-t 2 -c:a ${codec}`, `-t 2 -c:a ${codec} ${change}`);

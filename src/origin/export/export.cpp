@@ -76,27 +76,25 @@ struct ListedPacket {
   }
 };
 
-// A track in scratch files, by opus_layout(), since FFmpeg keeps to the first layout of an input.
+// A track in scratch files, by layout_of(). FFmpeg keeps to an input's first layout of Opus, and FFmpeg 5
+// misdates MPEG audio that changes its sampling rate.
 struct ScratchTrack {
   Fd file;
   TsWriter writer;
-  std::set<std::pair<int, bool>> mpeg_formats;  // The sampling rate, and whether it is mono.
-
-  void note_format(const Remux::Unit& unit) {
-    if (!is_mpeg_audio(unit.stream())) return;
-    const auto frames = whole_frames_in(unit.bytes);
-    if (!frames.empty()) mpeg_formats.emplace(frames.front().sample_rate, unit.bytes[3] >> 6 == 3);
-  }
 };
 using Layouts = std::map<int, ScratchTrack>;
 
-bool changes_format(const Track& track, const Layouts& layouts) {
-  return track.aac_formats.size() > 1 || layouts.begin()->second.mpeg_formats.size() > 1;
+// The lowest four bits tell the channels. Nothing for MPEG audio that begins inside a frame.
+std::optional<int> layout_of(const Remux::Unit& unit) {
+  if (!is_mpeg_audio(unit.stream())) return opus_layout(unit.stream());
+  const auto frames = whole_frames_in(unit.bytes);
+  if (frames.empty()) return std::nullopt;
+  return frames.front().sample_rate << 4 | (unit.bytes[3] >> 6 == 3 ? 1 : 2);
 }
 
 // Why the track cannot be copied into that file as it is.
 std::optional<std::string> why_encoded_anew(const Track& track, const Layouts& layouts, const Path& file) {
-  if (changes_format(track, layouts) || layouts.size() > 1)
+  if (track.aac_formats.size() > 1 || layouts.size() > 1)
     return "the sound changes its sampling rate or channels";
   const std::string codec = track.stream.codec();
   const bool mov = file.extension() == ".mov";
@@ -120,7 +118,8 @@ Words merge_layouts(const Track& track, const Layouts& layouts, std::size_t firs
   std::string parts;
   for (std::size_t input = first; input < first + layouts.size(); ++input) {
     // `ainterleave` writes microseconds, whatever its time base.
-    graph += fmt::format("[{0}:a]aformat=channel_layouts={1}c,asettb=AVTB[part{0}];", input, channels);
+    graph += fmt::format("[{0}:a]aformat=channel_layouts={1}c:sample_rates=48000,asettb=AVTB[part{0}];",
+                         input, channels);
     parts += fmt::format("[part{}]", input);
   }
   graph += fmt::format("{}ainterleave={}[all{}]", parts, layouts.size(), output);
@@ -183,15 +182,22 @@ class Export {
 
   Result<> set_aside(const Remux::Unit& unit) {
     Layouts& layouts = aside_[unit.track];
-    const int layout = opus_layout(unit.stream());
+    const std::optional<int> stated = layout_of(unit);
+    int& layout = layout_[unit.track];
+    // What came before the first whole frame belongs with it.
+    if (stated && is_mpeg_audio(unit.stream()) && layouts.contains(0)) {
+      auto first = layouts.extract(0);
+      first.key() = *stated;
+      layouts.insert(std::move(first));
+    }
+    layout = stated.value_or(layout);
     if (!layouts.contains(layout)) {
       auto file = scratch_file_beside(file_);
       if (!file) return fail("{}", file.error());
-      layouts.emplace(layout, ScratchTrack{std::move(*file), {remux_, {unit.track}}, {}});
+      layouts.emplace(layout, ScratchTrack{std::move(*file), {remux_, {unit.track}}});
     }
-    ScratchTrack& part = layouts.at(layout);
-    part.note_format(unit);
-    return write(part.file, part.writer.pack(unit));
+    auto& [file, writer] = layouts.at(layout);
+    return write(file, writer.pack(unit));
   }
 
   Result<> set_aside() {
@@ -241,7 +247,7 @@ class Export {
       const Track& track = remux_.tracks()[index];
       const std::size_t input = std::exchange(count, count + layouts.size());
       // FFmpeg 5 dates the first frame by the last sampling rate that it has seen while probing.
-      if (changes_format(track, layouts)) inputs.insert(inputs.end(), {"-analyzeduration", "100000"});
+      if (track.aac_formats.size() > 1) inputs.insert(inputs.end(), {"-analyzeduration", "100000"});
       for (const auto& [layout, part] : layouts)
         inputs.insert(inputs.end(), {"-f", "mpegts", "-i", "file:" + path_of(part.file)});
       if (layouts.size() == 1) outputs.insert(outputs.end(), {"-map", std::to_string(input)});
@@ -301,6 +307,7 @@ class Export {
   Path file_;
   std::map<std::size_t, Layouts> aside_;        // For each track but the first.
   std::map<std::size_t, std::int64_t> frames_;  // By track, with the silent ones.
+  std::map<std::size_t, int> layout_;           // By track, the latest.
   std::set<std::size_t> encoded_;               // The tracks that are encoded anew.
   Omissions omissions_;
 };
