@@ -5,15 +5,17 @@
 #
 # Each line of the schedule has a video file and a title. For each match it prints the recording's number and the title.
 # It goes on if a recording has holes, FFmpeg fails or one of two servers is away, and then exits with 1.
+# A server counts as away if it has not carried out a request in PATIENCE seconds, by default 300.
 set -euo pipefail
 servers=("$@")
 
 # ask SERVER METHOD PATH [JSON]. Every request is safe to repeat, and only 200 means that it is done.
 # An event with holes has ended too, and the next match must not wait for it.
 ask() {
-  local answer unanswered=0
+  local answer unanswered=0 deadline=$((SECONDS + ${PATIENCE:-300}))
   until [[ ${answer:-} = *200 || ${answer:-} = *'"holes"'*202 ]]; do
-    answer=$(curl -sS --fail-with-body --retry 5 --retry-connrefused -w '%{http_code}' --oauth2-bearer "$TOKEN" -X "$2" ${4:+--json "$4"} "$1/$3") ||
+    ((SECONDS <= deadline)) || { echo "$2 $1/$3 is not done: ${answer:-}" >&2; return 1; }
+    answer=$(curl -sS --fail-with-body -m 30 --retry-max-time 40 --retry 5 --retry-connrefused -w '%{http_code}' --oauth2-bearer "$TOKEN" -X "$2" ${4:+--json "$4"} "$1/$3") ||
       [[ $? = 5[26] && $((++unanswered)) -le 5 ]] || # The server has closed the connection, as in a restart.
       { echo "$2 $3: $answer" >&2; return 1; }
   done

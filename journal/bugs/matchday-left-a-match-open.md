@@ -8,6 +8,7 @@ When the standby died, the script stopped after 31 s, and the later matches neve
 **Cause.** `set -e` ended the script between a Begin and its End, at a failure of FFmpeg or of either server.
 
 **Fix.** Both failures only set the exit status. An order has to reach one server, and questions go to the first that answers.
+The check of the fixes then found that a paused or cut-off server held the script for good, so each request and its repeats have a time limit.
 A script that is killed in mid-match still leaves it open. The API cannot tell that from a match that should resume, so end it by hand.
 
 **Test.** `product.hints`, "matchday.sh ends each match if…".

@@ -33,7 +33,7 @@ test("the printed export command gives its own event after later ones", () =>
   }));
 
 // Runs two matches against an API whose Ends are answered by `answer`, which gets their count.
-async function runDay(show, answer, { firstClip = "clip.mp4", paths = [""] } = {}) {
+async function runDay(show, answer, { firstClip = "clip.mp4", paths = [""], env } = {}) {
   await show.makeClip("clip.mp4", 1);
   let ends = 0;
   const server = createServer((request, response) => {
@@ -45,7 +45,7 @@ async function runDay(show, answer, { firstClip = "clip.mp4", paths = [""] } = {
   }).listen(0, "127.0.0.1").unref();
   await once(server, "listening");
   const script = fileURLToPath(new URL("../../docs/matchday.sh", import.meta.url));
-  const day = run(script, paths.map((path) => `http://127.0.0.1:${server.address().port}${path}`), { env: { ...process.env, TOKEN: "token" } });
+  const day = run(script, paths.map((path) => `http://127.0.0.1:${server.address().port}${path}`), { env: { ...process.env, TOKEN: "token", ...env } });
   day.child.stdin.end(`${join(show.folder, firstClip)} Semifinal\n${join(show.folder, "clip.mp4")} Final\n`);
   return day.catch((failure) => failure);
 }
@@ -76,3 +76,10 @@ for (const [trouble, setting] of [["FFmpeg fails", { firstClip: "missing.mp4" }]
       assert.deepEqual([day.code, day.stdout], [1, "1 Semifinal\n2 Final\n"]);
     }));
 }
+
+test("matchday.sh gives up an End that is never done", () =>
+  Show.of(async (show) => {
+    const day = await runDay(show, () => [202, { state: "ending" }], { env: { PATIENCE: "3" } });
+    assert.equal(day.code, 1);
+    assert.match(day.stderr, /events\/1\/end is not done/);
+  }));
