@@ -24,6 +24,14 @@ So the excess of neighbors in [real runs](arena-machines.md) is probably the mes
 
 `arena.toml` with 100,000 viewers was not tried, since 20,000 take 16 GB.
 
+## The arena with 1,000 viewers, by the mended checker
+
+These runs are of 42054fbc, simulated with the seeds 41001 to 41010. The viewers who broke promise 3 numbered 4, 0, 0, 4, 1, 1, 3, 6, 6 and 2. Nobody had over 20 neighbors.
+Bad minutes were 1.0 to 2.2%, the mean bitrate 1,700 to 1,995 kbit/s, and the servers' share 32 to 36%.
+
+One viewer each broke promise 4 with the seeds 41005, 41007 and 41009. Only the last was traced. That page was cut off at the instant it started, and said nothing but "Joining" for 7.3 s:
+`web/story.js` names a cause only after 8 s. It is not mended.
+
 ## 1,000 real processes, against 014d2145
 
 The two versions ran in turn, on a quiet machine of 32 cores. Each was judged by its own lab, and every promise held. Times are p50 / p99 in ms.
