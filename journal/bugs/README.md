@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each: how it showed, its cause, the fix, its test, who found it, and what the fix cost. The [README](../../docs/open-bugs.md) has those that are open.
+One file for each: how it showed, its cause, the fix, its test, who found it, and what the fix cost. [Open bugs and limits](../../docs/open-bugs.md) has those that are open.
 
 - [After a day in one term, a pair could not be restarted, or its export failed for good](a-day-in-one-term.md)
 - [A reserved sample rate gave the page's sound no time](aac-rate-gives-no-time.md)
@@ -108,7 +108,7 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [What a server that missed End had kept stayed on its disk](kept-end-of-a-server-that-missed-end.md)
 - [Kept input that was lost with its `.held` file left a silent hole](kept-file-lost-with-its-mark.md)
 - [A test of kept input failed now and then](kept-file-sizes-went-by-timing.md)
-- [Kept input does not count towards `--keep-mb` (open)](kept-input-beside-keep-mb.md)
+- [A pair's folder can take twice `--keep-mb` (open)](kept-input-beside-keep-mb.md)
 - [A deposed origin's kept input put later packets into the export](kept-input-had-the-torn-frame.md)
 - [An event's kept tail went to the next event](kept-input-in-wrong-event.md)
 - [What only the standby got near the end was not in its partner's export](kept-input-left-on-one-disk.md)
@@ -154,7 +154,7 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [A takeover just after a break in the input fails whole exports](marked-after-a-break.md)
 - [Viewers played a moment twice with a late standby or a second origin](moment-plays-twice.md)
 - [A component that was moved lost `muted`](moved-component-unmuted.md)
-- [A folder that is moved after a stop with leave fails the export (open)](moved-folder-fails-the-export.md)
+- [A folder that is moved after a stop with leave fails the export](moved-folder-fails-the-export.md)
 - [A new disk numbered the events differently](new-disk-renumbered-events.md)
 - [A prune deleted the next day's show, and kept the older one](next-days-show-pruned.md)
 - [A new encoder's input passed for a backlog](next-encoder-dated-old.md)
@@ -206,7 +206,7 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [A prune did not free kept input](prune-left-kept-input.md)
 - [After a prune, `--event` and `--from` gave another part](prune-moved-events.md)
 - [A prune took a hole for a break](prune-notes-a-false-break.md)
-- [A prune revives an end that was taken back (open)](prune-revives-an-end.md)
+- [A prune revives an end that was taken back](prune-revives-an-end.md)
 - [A prune removed the newer show first](prune-takes-the-newer-show.md)
 - [The partner undid a prune](prune-undone.md)
 - [An event's middle passed for pruned](pruned-middle-exported-well.md)
@@ -241,7 +241,7 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [A stranger that tells the trackers nothing takes several streams](silent-glutton.md)
 - [A silent name server held up `watch`, though another tracker worked](silent-name-stalls-watch.md)
 - [A viewer could be silent for over 4 s](silent-viewer.md)
-- [A frame that the encoder skips fails the export while a partner is down (open)](skipped-frame-fails-the-export.md)
+- [A frame that the encoder skips fails the export while a partner is down](skipped-frame-fails-the-export.md)
 - [The delay left promise 3's slack unused](slack-unused.md)
 - [Slides without sound were exported with a length of 0 s](slides-export-no-length.md)
 - [A first handover between slow disks costs viewers a few frames](slow-disk-handover.md)
@@ -422,7 +422,7 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [After both lines of the encoder had failed in turn, an export had sound out of order](sound-from-behind-a-gap.md)
 - [An edge kept viewers that it could give no video](edges-kept-viewers-without-video.md)
 - [An edge glued the next event's video into the last one's chunk](next-event-was-glued-into-a-chunk.md)
-- [A transcoded rung lacks its last pictures (open)](a-rungs-last-pictures.md)
+- [A transcoded rung lacked its last pictures](a-rungs-last-pictures.md)
 - [Three alerts could not fire, and one fired in every break](alerts-fired-wrongly.md)
 - [An HLS player that alternated between edges was refused](alternating-hls-player-was-refused.md)
 - [Chunks differed between servers after one had added or dropped audio](audio-counters-differed-between-servers.md)
@@ -481,7 +481,7 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [Video that came with a replaced stream key was exported without a word](replaced-key-was-exported.md)
 - [The replay from a pair skipped every 15 s](replay-from-a-pair-skipped.md)
 - [A restarted tracker let a second viewer in](restarted-tracker-granted-a-held-seat.md)
-- [Numbers can fall after a clock was resumed from the folder](resumed-clock-runs-ahead.md)
+- [A resumed clock ran ahead, and a later start numbered lower](resumed-clock-runs-ahead.md)
 - [A revocation by root could not be read by the service](revocation-was-unreadable.md)
 - [Video was served under an earlier run's names](rungs-kept-the-last-runs-names.md)
 - [Transcoders that resumed at different keyframes failed an export](rungs-that-resumed-apart-failed-the-export.md)
@@ -495,10 +495,48 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [A thumbnail's end passed for the poster's](thumbnail-passed-for-the-posters-end.md)
 - [A transcoder's death cost its rungs up to 3 s](transcoders-death-cost-its-rungs.md)
 - [The page of `mixcast watch` had no picture after a reload](watch-forgot-its-rung.md)
-- [A copy of a running server's folder may read as damaged](hot-copy-reads-as-damaged.md)
+- [A copy of a running server's folder read as damaged](hot-copy-reads-as-damaged.md)
 - [Faults of the mesh that stay open](open-faults-of-the-mesh.md)
 - [The page misjudged servers that had no video](page-gave-up-on-waiting-servers.md)
-- [A seek while paused starts playback](seek-ends-a-pause.md)
+- [A seek while paused started playback](seek-ends-a-pause.md)
 - [Two matches became one recording across a cut](two-matches-merged-across-a-cut.md)
 - [A waiting page was counted twice](waiting-page-counted-twice.md)
 - [A test failed while it copied a running origin's folder](test-copied-a-vanishing-file.md)
+- [A page lost the audio while only the encoder's picture had stopped](audio-lost-while-the-picture-stood.md)
+- [The badge stayed green with an expired certificate, and blamed the encoder for a lost standby](badge-hid-two-faults.md)
+- [`check` passed a UDP port that is used twice](check-passed-a-udp-port-twice.md)
+- [A crash of the input just after a reconnection fails a whole export (open)](early-input-crash-fails-a-whole-export.md)
+- [An edge was healthy at the End of an event without video](edge-healthy-at-an-empty-end.md)
+- [A server that was catching up signed an empty rewind head](empty-head-while-catching-up.md)
+- [A repeated End said 200 for a match that no longer exported](end-repeated-an-old-verdict.md)
+- [An excerpt of open GOPs does not play in Chromium (open)](excerpt-of-open-gops-does-not-play.md)
+- [MP4 and MKV keep the first pixel shape (open)](export-keeps-the-first-pixel-shape.md)
+- [An export exited 0 without input that a partner was known to have read](export-lacked-a-partners-input.md)
+- [More failed reads passed for "nothing there"](failed-reads-passed-for-nothing.md)
+- [A server's first answers lacked confirmed settings](first-answers-lacked-settings.md)
+- [A pair's first match could not be exported if it was only spooled](first-spooled-match-had-no-end.md)
+- [Good HLS folders got 403 at other edges](good-hls-folders-were-refused.md)
+- [A handover just after a gap published two frames of each lower rung twice](handover-repeated-lower-rungs.md)
+- [A confirmed match fails its export once a cut heals (open)](healed-cut-fails-a-confirmed-match.md)
+- [A new disk for an idle primary failed the next match for good](idle-primarys-disk-failed-the-match.md)
+- [A ladder that falls back to one program costs a rung's viewers 4 s (open)](ladder-that-falls-to-one-program.md)
+- [matchday.sh left a match open, and its next run added the next match to it](matchday-left-a-match-open.md)
+- [Exports with other audio than AAC exited 0, and stopped or ran early in Chromium](mp4-that-a-browser-cannot-play.md)
+- [An HLS player that starts while a lone origin restarts quits (open)](new-hls-player-quits-in-a-restart.md)
+- [A new ticket resumed a paused replay](new-ticket-resumed-a-replay.md)
+- [A new audio track has its first frame twice (open)](new-track-repeats-its-first-frame.md)
+- [Two long outages that overlapped by 0.3 s failed a whole export](outages-that-only-meet.md)
+- [A page from an organizer's web host never got the mesh's code on a narrow line](own-web-host-lacked-the-parts.md)
+- [A prune that overtook `archive list` made it fail](prune-overtook-a-list.md)
+- [A UDP encoder that restarts at once gives flawed pictures (open)](restarted-udp-encoder-gives-flawed-pictures.md)
+- [A `view` that is restarted between events is told that its ticket is in use (open)](restarted-view-is-told-in-use.md)
+- [A restored lone server used the API's ids again](restored-server-reused-event-ids.md)
+- [A page that returned from a hidden tab started afresh](return-from-a-hidden-tab-restarted.md)
+- [After both origins restart, a second person can keep the seat (open)](rival-keeps-the-seat-after-a-restart.md)
+- [The control room stayed green when an edge had died](room-stayed-green-without-an-edge.md)
+- [Between events, the partner's state and a new start time were not shown](room-was-stale-between-events.md)
+- [A pair exported a rung that was transcoded from damaged pictures](rung-transcoded-from-damage.md)
+- [A rung's export exited 0 without 24 of its 29 s](slides-that-a-rung-lacked.md)
+- [A short stall during a break misdated the next encoder's opening](stall-in-a-break-aged-the-next-encoder.md)
+- [A stall of UDP near a keyframe costs a transcoded rung that interval (open)](udp-stall-still-costs-a-rung.md)
+- [Void tickets went on getting video at edges](void-tickets-kept-playing.md)

@@ -1,4 +1,6 @@
-# A folder that is moved after a stop with leave fails the export (open)
+# A folder that is moved after a stop with leave fails the export
+
+This was mended later, and its test is now a plain one. The rest tells what was thought at the time.
 
 **How it showed.** An origin with one disk was stopped, and its folder moved to another file system before End. The export failed, though it was whole.
 

@@ -1,4 +1,6 @@
-# A prune revives an end that was taken back (open)
+# A prune revives an end that was taken back
+
+This was mended later, and its test is now a plain one. The rest tells what was thought at the time.
 
 **How it shows.** The origin's input ended while the standby was paused, and the standby went on exactly, so that is one event. After a prune of it, the later events have numbers one higher, and `--event 3` succeeds with show 2.
 

@@ -1,4 +1,6 @@
-# A frame that the encoder skips fails the export while a partner is down (open)
+# A frame that the encoder skips fails the export while a partner is down
+
+This was mended later, and its test is now a plain one. The rest tells what was thought at the time.
 
 **How it shows.** The partner is down, and one frame is missing from the origin's input. `export` fails until the partner is back, though that may lack the frame too.
 

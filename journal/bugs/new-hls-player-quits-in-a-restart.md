@@ -1,0 +1,11 @@
+# An HLS player that starts while a lone origin restarts quits (open)
+
+**Found by** the retest of the fixes for servers.
+
+**How it showed.** FFmpeg started 6 s into a restart of 12 s, got 503 after 2 s, and exited, at a sole edge and at a relay. It used to wait and play.
+
+**Cause.** It is a cost of [refusing new players a stale playlist](cut-off-edge-answered-200.md). A server that hears no tracker holds their request for only 2 s.
+
+**Fix.** None. Holding the request longer was not tried.
+
+**Test.** None yet.
