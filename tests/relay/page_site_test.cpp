@@ -88,6 +88,7 @@ TEST_F(EventsAtAServer, AServerThatHearsNobodyGivesItsStalePlaylistOnlyToThoseWh
   site.set_outage(Outage::kUnknown);
   EXPECT_EQ(site.serve_hls(newcomer).status, 503);
   EXPECT_EQ(site.serve_hls(newcomer).cache, "no-store");
+  EXPECT_EQ(site.serve_hls(newcomer).hold, 30s);
   EXPECT_EQ(hls("/live.m3u8"), 200);
   site.set_outage(Outage::kNone);
   EXPECT_EQ(site.serve_hls(newcomer).status, 200);

@@ -142,11 +142,11 @@ http::Response PageSite::serve_hls(const http::Request& request) {
   // The origins may only be restarting, and a player that is refused would not come back.
   const bool waits = outage_ == Outage::kUnknown && hls_players_.contains({request.from.ip});
   if (outage_ != Outage::kNone && !waits && request.path.ends_with(kHlsPlaylistName)) {
-    // Some players give up at the first refusal, and the video may be back in a moment.
+    // Some players give up at the first refusal, and the video may be back in a moment, or after a restart.
     return {.status = 503,
             .body = "this server gets no video from the origin\n",
             .cache = "no-store",
-            .hold = 2s,
+            .hold = outage_ == Outage::kUnknown ? 30s : 2s,
             .recheck = StreamSite::kTick};
   }
   http::Response response = hls_.respond(host_now(), wall_clock(), request);
