@@ -517,7 +517,7 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [A pair's first match could not be exported if it was only spooled](first-spooled-match-had-no-end.md)
 - [Good HLS folders got 403 at other edges](good-hls-folders-were-refused.md)
 - [A handover just after a gap published two frames of each lower rung twice](handover-repeated-lower-rungs.md)
-- [A confirmed match fails its export once a cut heals (open)](healed-cut-fails-a-confirmed-match.md)
+- [A confirmed match fails its export once a cut heals (open)](run-on-encoder-fails-the-next-match.md)
 - [A new disk for an idle primary failed the next match for good](idle-primarys-disk-failed-the-match.md)
 - [A ladder that falls back to one program costs a rung's viewers 4 s (open)](ladder-that-falls-to-one-program.md)
 - [matchday.sh left a match open, and its next run added the next match to it](matchday-left-a-match-open.md)
