@@ -8,7 +8,7 @@
 
 1. FFmpeg runs under `nice`, so that the origin comes first, and has 480 ms for each keyframe. Beside other load it misses that, or does not start within the clip's 3 s.
    With a `nice` that does nothing, 1 of 12 failed at a like load. This is the documented need for idle cores.
-   After the fix below, at a load of 250, 8 of 18 failed with `nice` and none of 18 without. The test now runs without it, and asserts the same. `product.transcoder` passed its one run at a load of 200.
+   After the fix below, at a load of 250, 8 of 18 failed with `nice` and none of 18 without. The test keeps `nice`, as the product has it. Pinned to four cores as in CI, it passed 10 of 10 runs at a load of 70. `product.transcoder` passed its one run at a load of 200.
 2. That one failure needs no load. A sender by UDP stops within seven frames of a keyframe, which FFmpeg then holds. The source's keyframe waits 1 s for it, and leaves without it.
    Nothing closes FFmpeg's input within that second, unless an End or a stop comes. The rung is then off the air, and its last seven pictures are dropped when they arrive.
    An End by hand usually comes later. The rung's export warns of 0.23 s.

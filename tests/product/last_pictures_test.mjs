@@ -1,6 +1,5 @@
 // A transcoder holds its last pictures until its input ends, which a sender by UDP never tells.
 import assert from "node:assert/strict";
-import { writeFileSync } from "node:fs";
 import { test } from "node:test";
 
 import { MIXCAST, Show, sleep } from "./harness.mjs";
@@ -9,16 +8,7 @@ import { hashes } from "./rung_viewers.mjs";
 
 const PICTURES = 93; // The last keyframe is among those that the transcoder holds.
 
-const { PATH } = process.env;
-
-// Under `nice`, the transcoder would give way to the other tests, and lose pictures for lack of idle cores.
-function keepTranscodersPriority(show) {
-  writeFileSync(`${show.folder}/nice`, '#!/bin/sh\nexec "$@"\n', { mode: 0o755 });
-  process.env.PATH = `${show.folder}:${PATH}`;
-}
-
 async function picturesOfTheRung(show, finish) {
-  keepTranscodersPriority(show);
   await show.makeClip("clip.ts", PICTURES / 30, 30, "-b:v 100k");
   const input = `udp://${show.origin}:5000`;
   const origin = await show.broadcast("--input", input, "--no-port-mapping", "--transcode", "80:100");
