@@ -28,4 +28,7 @@ Such a keyframe resets no decoder, so one drops what has a lower picture order c
 
 `recording.OddEncoders.AFileHasEveryPictureThough…` shows both. MPEG-4 part 2, VVC and the like still get only the warning.
 
+**What a second review found.** The opening left more reference frames than the highest rung's SPS allowed, so with intra-refresh or open GOPs Chromium gave up at the splice. It now has one.
+`recording.OddEncoders.AnEnlargedOpeningLeavesNoMore…` decodes as strictly. **Still open:** a strict decoder also fails at an open GOP with a B-pyramid, as it did without an opening.
+
 **Cost.** Such an export needs FFmpeg with x264 or x265, also for a `.ts`. Without it, it writes the rest and fails.

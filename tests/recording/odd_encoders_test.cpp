@@ -46,12 +46,12 @@ TEST(OddEncoders, TheLastPictureLastsAsLongAsTheOthers) {
 }
 
 // The highest rung lacks all before its second keyframe.
-void expect_every_picture(const std::string& flags) {
-  const auto decoded = [](const Bytes& file) {
-    return filter(
-        "ffmpeg -v error -xerror -i /dev/stdin -map 0:v:0 -noautoscale -fps_mode passthrough "
-        "-pix_fmt gray -f rawvideo -",
-        file);
+void expect_every_picture(const std::string& flags, const std::string& decoder_flags = "") {
+  const auto decoded = [&](const Bytes& file) {
+    return filter("ffmpeg -v error -xerror " + decoder_flags +
+                      " -i /dev/stdin -map 0:v:0 -noautoscale -fps_mode passthrough "
+                      "-pix_fmt gray -f rawvideo -",
+                  file);
   };
   constexpr std::size_t kPicture = std::size_t{64} * 96;
   const Bytes whole = encoder({96, 48}, {"eng"}, flags);
@@ -87,6 +87,12 @@ TEST(OddEncoders, AFileHasEveryPictureThoughTheHighestRungBeginsLateAtAnOpenGop)
     expect_every_picture(fmt::format("-x264opts open-gop=1:b-adapt=0:bframes=3 {}", more));
   expect_every_picture(
       "-g 24 -c:v libx265 -x265-params log-level=none:pools=none:scenecut=0:b-adapt=0:bframes=3");
+}
+
+// Chromium decodes as strictly.
+TEST(OddEncoders, AnEnlargedOpeningLeavesNoMoreReferenceFramesThanTheHighestRungAllows) {
+  expect_every_picture("-x264opts open-gop=1:b-adapt=0:bframes=3 -g 24 -b-pyramid 0 -preset veryfast",
+                       "-err_detect explode");
 }
 
 TEST(OddEncoders, AFileHasEveryPictureThoughTheHighestRungOfMpeg2BeginsLate) {

@@ -33,9 +33,10 @@ std::optional<VideoFormat> format_of(const Unit& picture) {
 
 const char* encoder_for(Syntax syntax) {
   // With an id of their own, the new parameter sets stand beside the file's others.
+  // A keyframe that is no IDR picture inherits the reference frames, and its SPS may allow only one.
   if (syntax == Syntax::kH264)
     return "libx264 -crf 16 -enc_time_base 1/90000 "
-           "-x264-params sps-id=31:bframes=0:fps=30:keyint=infinite:scenecut=0";
+           "-x264-params sps-id=31:ref=1:bframes=0:fps=30:keyint=infinite:scenecut=0";
   if (syntax == Syntax::kHevc)
     return "libx265 -crf 16 -enc_time_base 1/90000 -x265-params log-level=none:bframes=0";
   return "mpeg2video -q:v 2 -strict experimental";
