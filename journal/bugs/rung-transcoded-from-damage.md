@@ -9,6 +9,8 @@
 **Fix.** In a ladder that a server has transcoded, damage to the source marks its whole keyframe interval. The export takes that from the other server, if its source is whole there and its rungs were on air.
 Both splices then lie at keyframes, where a rung can change.
 
+**What a review found.** If the standby had damage in the interval before, the rung lost 12 pictures that the primary had. Both rungs were equal up to that damage, so the cut went back there, and took in what the standby's had skipped. It now lies at the keyframe behind such a skip.
+
 **What remains.** If both servers had damage in one interval, or there is only one, the rung has the flaws.
 
 **Test.** `join.SpoiledRung.*`.

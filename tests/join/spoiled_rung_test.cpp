@@ -1,7 +1,9 @@
 // Each server transcodes for itself, and one of them has got a damaged picture to do so from.
 
+#include "media/pes_writer.h"
 #include "media/rung_label.h"
 #include "media/table_writer.h"
+#include "origin/join/audio_cut.h"
 #include "tests/join/servers.h"
 #include "tests/join/studio.h"
 
@@ -72,6 +74,37 @@ TEST(SpoiledRung, ItsKeyframeIntervalComesFromTheOtherServer) {
       std::copy_n(units_of(standby, kRungPid).begin() + keyframe, kInterval, due.begin() + keyframe);
       EXPECT_TRUE(units_of(result.stream, kRungPid) == due);
     }
+  }
+}
+
+// Both servers' rungs are equal until the standby's skips to its next keyframe.
+TEST(SpoiledRung, WhatTheNextServerHasSkippedStaysFromTheOneBefore) {
+  constexpr int kSkipped = kInterval - 12;
+  const auto rung = [](int resumed) {
+    Bytes stream;
+    for (int counter = 0, picture = 0; picture < 2 * kInterval; ++picture) {
+      if (picture == kSkipped) picture = resumed;
+      const PesBuffer::Stamps stamps{3000L * picture, 3000L * picture};
+      const Bytes bytes(100, static_cast<std::uint8_t>(picture));
+      append_pes(stream, kRungPid, counter,
+                 {PesPacket::kVideoStream, {stamps, picture % kInterval == 0}, bytes});
+    }
+    return stream;
+  };
+  const auto around = [](ByteView stream, std::size_t packets) {
+    return joiner::Surroundings{stream.first(packets * kTsPacketBytes),
+                                stream.subspan(packets * kTsPacketBytes)};
+  };
+  const Bytes primary = rung(kSkipped);
+  const Bytes standby = rung(kInterval);
+  for (const std::size_t lag : {0, 1, 3}) {
+    const joiner::AudioCut cut =
+        joiner::cut_audio(kRungPid, around(primary, kInterval - lag), around(standby, kSkipped - lag), 0);
+    EXPECT_EQ(cut.verdict, joiner::AudioCut::Verdict::kExact);
+    EXPECT_EQ(cut.dropped, 0U);
+    EXPECT_EQ(cut.old_rest.size(), lag * kTsPacketBytes);
+    EXPECT_TRUE(cut.new_lead.empty());
+    EXPECT_EQ(cut.skipped, lag);
   }
 }
 
