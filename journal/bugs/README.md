@@ -540,3 +540,4 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [A short stall during a break misdated the next encoder's opening](stall-in-a-break-aged-the-next-encoder.md)
 - [A stall of UDP near a keyframe costs a transcoded rung that interval (open)](udp-stall-still-costs-a-rung.md)
 - [Void tickets went on getting video at edges](void-tickets-kept-playing.md)
+- [`page_ladder_mesh` found an HTTP stream still open](ladder-mesh-test-found-a-stream.md)

@@ -14,3 +14,6 @@ Both splices then lie at keyframes, where a rung can change.
 **What remains.** If both servers had damage in one interval, or there is only one, the rung has the flaws.
 
 **Test.** `join.SpoiledRung.*`.
+
+**Still open.** The check of the last fixes found that this can take the standby's spoiled pictures, if both servers lose a datagram within a few keyframe intervals.
+Some such exports failed before, and now exit 0. The fix stays, since a single loss is commoner, and it mends most of those.

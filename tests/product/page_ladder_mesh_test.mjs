@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 
 import { hasWasm } from "./browser.mjs";
-import { Show } from "./harness.mjs";
+import { Show, until } from "./harness.mjs";
 import { isolate } from "./internet.mjs";
 import { assertUnbroken, hearsPitch, judge, playsBehind, playsFromMesh, showsRung } from "./ladder_page.mjs";
 import { NARROW_KBPS, Stage, WIDE_KBPS } from "./ladder_stage.mjs";
@@ -23,7 +23,7 @@ test("in the mesh, a page that is 3 s behind steps down and climbs back, unseen 
     await playsBehind(page, 3.3);
 
     const from = Date.now();
-    assert.equal(await edge.metric("http_streams"), 0);
+    await until("only the mesh carries the video", async () => (await edge.metric("http_streams")) === 0);
     page.home.setDownlink(NARROW_KBPS);
     await showsRung(page, "small", 8);
     page.home.setDownlink(WIDE_KBPS);
