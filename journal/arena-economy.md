@@ -1,6 +1,6 @@
 # What a crowd of browsers does with its upload
 
-**Only the false alarm's fix is in the product.** The rest doubles the bitrate and halves the servers' share, but costs bad minutes, so it waits on the branch `arena-economy-trials`.
+**Only the false alarm's fix is in the product.** The rest doubles the bitrate and halves the servers' share, but costs bad minutes, so it was left on a branch, `arena-economy-trials`. **That branch is lost**, and this page is all that remains of it.
 
 All figures are simulated, one run each, on seed 1 unless they name another. The *bench* is the arena's audience, ladder and churn with 400 viewers at one edge of 300 Mbit/s, for 80 s.
 The *long bench* lasts 120 s and has the raid. Starts and roots weigh about twice as much in their servers' share as in the arena.

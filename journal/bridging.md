@@ -1,7 +1,7 @@
 # Bridging a late lane
 
 **None of this is in the product.** Bridging makes recoding beat plain trees under churn and under loss, but each of its two forms fails one saved check.
-The code, its tests and its specification are on the branch `bridging-trials`: 2d2ba5a9 bridges, and 005badb4 adds a rule for neighbor slots.
+The code, its tests and its specification were on a branch, `bridging-trials`, where 2d2ba5a9 bridged and 005badb4 added a rule for neighbor slots. **That branch and its commits are lost**, and this page is all that remains of them.
 
 All figures are simulated, times are in ms, and ± is a standard error. *Churn* is 70 s in which as many viewers crash and join each minute as watch.
 *Loss* is 70 s with 5% packet loss, in which a fifth crash each minute. Both have 200 viewers. The rows "without" are of 40b85cb9, a few commits before the branch began.
