@@ -164,3 +164,28 @@ story("a page has a picture soon after a server has stopped waiting", async (wor
   await world.run(3000);
   assertPlays(world);
 });
+
+story("a server that has served, and then answers 404 for 2 s, costs no picture for long", async (world) => {
+  world.open("a");
+  await world.run(5000);
+  world.edges.a.state = "down";
+  await world.run(50);
+  world.edges.a.state = [404, "no route"];
+  await world.run(2000);
+  assert.ok(world.supply.isOutage);
+  world.edges.a.state = "up";
+  await world.run(1700);
+  assertPlays(world);
+});
+
+story("a joiner that meets a brief 404 soon has a picture, and a site without a stream is asked ever more seldom", async (world) => {
+  world.edges.a.state = world.edges.b.state = [404, "no route"];
+  world.open("ab");
+  await world.run(2000);
+  world.edges.a.state = "up";
+  await world.run(2500);
+  assertPlays(world);
+  world.edges.a.state = "down";
+  await world.run(120_000);
+  assert.ok(world.edges.b.requests.length <= 10, `${world.edges.b.requests.length} requests`);
+});

@@ -24,6 +24,7 @@ execute_process(COMMAND printf ${hash} COMMAND basenc --base16 -d COMMAND base64
 string(REPLACE "<script src=\"index.js\" type=\"module\"></script>"
   "<script>${preconnect}</script>
 <meta http-equiv=\"Content-Security-Policy\" content=\"script-src 'self' 'wasm-unsafe-eval' 'sha256-${hash}'; worker-src 'self' blob:\">
-<style>${style}</style>
-<script type=\"module\">${script}</script>" page "${page}")
+<style>${style}</style>" page "${page}")
+# The script comes last, so that the first round trip brings all that can be shown.
+string(REPLACE "</html>" "<script type=\"module\">${script}</script>\n</html>" page "${page}")
 file(WRITE index.html "${page}")

@@ -8,7 +8,7 @@ import { verifierFor } from "./verifier.js";
 
 /**
  * @typedef {import("./connection.js").Segment} Segment
- * @typedef {{retryAt: number, failures: number, reason?: string, connection?: Connection}} Edge
+ * @typedef {{retryAt: number, failures: number, reason?: string, hasServed?: boolean, connection?: Connection}} Edge
  * @typedef {object} Owner
  * @property {() => Record<string, string>} query The options of the next request.
  * @property {(segment: Segment) => void} onSegment
@@ -150,14 +150,15 @@ export class EdgeStream {
   async #connect(site, edge) {
     const url = `${site}stream/${this.#channel.id}`;
     const connection = (edge.connection = new Connection(url, this.#owner.query(), verifierFor(Uint8Array.from(this.#channel.channel)), this.#listenerFor(edge)));
-    const { reason = "lost", retry_ms, edges } = await connection.ended;
+    const { reason: told = "lost", retry_ms, edges } = await connection.ended;
     if (edge.connection !== connection) return;
+    const reason = told === "absent" && edge.hasServed ? "lost" : told; // A load balancer without a route says 404 too.
     if (reason === "rung") this.#owner.onLadder(ladderIn({}));
     if (this.#wasServed && reason === "lost" && connection.heardAt === -Infinity) edge.failures = Math.min(edge.failures, MOST_SILENT_FAILURES);
     if (reason === "waiting") edge.failures = Math.min(edge.failures, MOST_WAITING_FAILURES);
-    const backoffMs = Math.min(Math.max(RETRY_MS.least * 2 ** edge.failures++, Number(retry_ms) || 0), RETRY_MS.most);
+    const backoffMs = Math.min(Math.max(RETRY_MS.least * 2 ** edge.failures++, Number(retry_ms) || 0), reason === "absent" ? RETRY_MS.useless : RETRY_MS.most);
     // Two pages with one ticket would take the stream from each other in turn.
-    const waitMs = reason === "absent" || connection.leaving?.reason === "ticket" ? RETRY_MS.useless : reason === "forged" ? RETRY_MS.most : backoffMs;
+    const waitMs = connection.leaving?.reason === "ticket" ? RETRY_MS.useless : reason === "forged" ? RETRY_MS.most : backoffMs;
     const since = connection.heardAt > -Infinity ? uptime() : connection.openedAt;
     Object.assign(edge, { connection: undefined, reason, retryAt: since + waitMs * (0.5 + Math.random()) });
     this.#demote(site, edge);
@@ -171,7 +172,7 @@ export class EdgeStream {
   #listenerFor(edge) {
     return {
       onHeard: (connection) => {
-        [edge.reason, this.#wasServed] = [undefined, true];
+        [edge.reason, edge.hasServed, this.#wasServed] = [undefined, true, true];
         if (connection.downlink.kbps(uptime()) !== null) this.#lineFullAt = uptime();
         if (this.#isUseful(connection)) this.#keepOnly(connection);
       },
