@@ -7,6 +7,7 @@ MODE ?= sim
 JOBS ?= $(shell tools/jobs)
 FUZZ_SECONDS ?= 60
 CTEST = ctest -j $(JOBS) --output-on-failure --no-tests=error --test-dir
+REALTIME = tests/ctest/pools > $(1)/pools.json && $(CTEST) $(1) --resource-spec-file $(abspath $(1))/pools.json -L realtime
 SOURCES = $(shell find $(wildcard src lab tests bench fuzz) -name '*.cpp' -o -name '*.h')
 
 .PHONY: check virtual-tests sanitized-tests sanitized-virtual-tests simulate-large simulate-arena simulate-saved simulate-known
@@ -29,10 +30,11 @@ packages:
 
 tests: all
 	@tools/install-packages test
-	cmake --build $(BUILD) -j $(JOBS) --target tests
+	nice cmake --build $(BUILD) -j $(JOBS) --target tests
 
-# Every test. Those on virtual time share the machine with each other and with the compilers. Then each real-time test
-# gets cores of its own (tests/ctest). FULL=1 adds lint, the saved simulations, the sanitizers and the fuzzers.
+# Every test. Those on virtual time share the machine with each other and with the compilers. Then the real-time tests
+# have it to themselves (tests/ctest). FULL=1 adds lint, the saved simulations, the sanitizers and the fuzzers.
+# The large simulation's threads wait for each other, so all that runs beside it is `nice`.
 # An origin publishes only what it has synced, so the compilers' output is flushed before the real-time tests.
 test:
 	@tools/install-packages build wasm test package $(if $(FULL),fuzz tidy)
@@ -41,24 +43,24 @@ test:
 	@mkdir -p $(BUILD)/realtime
 	@echo 'subdirs("$(abspath $(BUILD))" $(if $(FULL),"$(abspath $(BUILD))-sanitize"))' > $(BUILD)/realtime/CTestTestfile.cmake
 	sync
-	$(CTEST) $(BUILD)/realtime -L realtime -LE long
+	$(call REALTIME,$(BUILD)/realtime) -LE long
 
 # A quick answer: the format, and the tests on virtual time.
 check: format-check virtual-tests
 
 virtual-tests: tests
-	$(CTEST) $(BUILD) -LE realtime
+	nice $(CTEST) $(BUILD) -LE realtime
 
 sanitized-virtual-tests: sanitized-tests
-	$(CTEST) $(BUILD)-sanitize -LE 'realtime|long'
+	nice $(CTEST) $(BUILD)-sanitize -LE 'realtime|long'
 
 sanitized-tests: wasm
-	$(MAKE) tests BUILD=$(BUILD)-sanitize CMAKE_FLAGS="$(CMAKE_FLAGS) -DMIXCAST_SANITIZE=ON"
+	nice $(MAKE) tests BUILD=$(BUILD)-sanitize CMAKE_FLAGS="$(CMAKE_FLAGS) -DMIXCAST_SANITIZE=ON"
 
 # Every test under the sanitizers, the long ones too. Run it before a release.
 sanitize: sanitized-tests
 	$(CTEST) $(BUILD)-sanitize -LE realtime
-	$(CTEST) $(BUILD)-sanitize -L realtime
+	$(call REALTIME,$(BUILD)-sanitize)
 
 # The same scenarios each time, so that a failure is the change's. Those in scenarios/hard once broke a promise
 # (journal/last-five.md, journal/unseen-seeds.md), and those in scenarios/hard/open still may. Those in
@@ -66,7 +68,7 @@ sanitize: sanitized-tests
 SAVED = $(wildcard scenarios/sweep/*.toml scenarios/hard/*.toml)
 OPEN = $(wildcard scenarios/hard/open/*.toml)
 STILL_BROKEN = $(patsubst %,scenarios/hard/open/%.toml,seed-2618 seed-4324)
-SIMULATE = tools/simulate-all $(BUILD)/bin/mixcast-lab $(JOBS)
+SIMULATE = nice tools/simulate-all $(BUILD)/bin/mixcast-lab $(JOBS)
 simulate: simulate-large simulate-arena simulate-saved simulate-known
 
 simulate-saved: all
@@ -84,7 +86,7 @@ simulate-arena: all
 
 simulate-large: all
 	@if [ "$$(nproc)" -ge 16 ]; then \
-	  $(BUILD)/bin/mixcast-lab sim scenarios/finals.toml --viewers 10000 --delay-ms 1800 --out out/finals-10000; \
+	  $(BUILD)/bin/mixcast-lab sim scenarios/finals.toml --viewers 10000 --threads 12 --delay-ms 1800 --out out/finals-10000; \
 	else echo "Skipped: finals with 10,000 viewers wants 16 cores, and this machine has $$(nproc)."; fi
 
 # Needs root, and about ten minutes. STORIES picks some by name.
@@ -102,7 +104,7 @@ siege: all
 fuzzers: | packages
 	@tools/install-packages fuzz
 	cmake -B $(BUILD)-fuzz -G Ninja -DCMAKE_CXX_COMPILER=clang++-16 -DMIXCAST_FUZZ=ON $(CMAKE_FLAGS)
-	cmake --build $(BUILD)-fuzz -j $(JOBS) --target fuzzers
+	nice cmake --build $(BUILD)-fuzz -j $(JOBS) --target fuzzers
 
 fuzz: fuzzers
 	fuzz/run $(BUILD)-fuzz $(FUZZ_SECONDS) $(JOBS)
@@ -143,7 +145,7 @@ format-check:
 # FILES picks some.
 lint: | packages
 	@tools/install-packages tidy
-	tools/lint/run $(BUILD)-lint $(JOBS) $(FILES)
+	nice tools/lint/run $(BUILD)-lint $(JOBS) $(FILES)
 
 # Runs clang-tidy on the exempt files of src and lab too. They do not all pass.
 tidy: lint

@@ -19,9 +19,9 @@ foreach(source IN LISTS sources)
   # The tests run each once, to see that it still works. They judge no figure.
   if(NOT MIXCAST_SANITIZE)
     add_dependencies(tests ${name})
-    add_test(NAME product.${name} COMMAND ${name} ${${name}_briefly})
+    add_test(NAME product.${name} COMMAND ${PROJECT_SOURCE_DIR}/tests/ctest/in-pool $<TARGET_FILE:${name}> ${${name}_briefly})
     set_tests_properties(product.${name} PROPERTIES
-      LABELS realtime PROCESSORS 4 PROCESSOR_AFFINITY ON TIMEOUT 300 ENVIRONMENT BENCHMARK_MIN_TIME=0.01)
+      LABELS realtime PROCESSORS 4 RESOURCE_GROUPS pools:4 COST 150 TIMEOUT 300 ENVIRONMENT BENCHMARK_MIN_TIME=0.01)
   endif()
 endforeach()
 

@@ -14,11 +14,14 @@ if(MIXCAST_SANITIZE)
 endif()
 math(EXPR deadline "${timeout} - 10")
 
+set(in_pool ${CMAKE_CURRENT_SOURCE_DIR}/ctest/in-pool)
+
 add_custom_target(tests)
 foreach(area IN LISTS areas)
   file(GLOB sources CONFIGURE_DEPENDS ${area}/*.cpp)
   add_executable(${area}_tests EXCLUDE_FROM_ALL ${sources})
-  set_target_properties(${area}_tests PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+  set_target_properties(${area}_tests PROPERTIES
+    RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR} CROSSCOMPILING_EMULATOR ${in_pool})
   target_link_libraries(${area}_tests PRIVATE mixcast_lab mixcast_cli mixcast_ingest GTest::gmock_main)
   target_compile_definitions(${area}_tests PRIVATE
     MIXCAST_SOURCE_DIR="${PROJECT_SOURCE_DIR}" MIXCAST_BIN_DIR="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}")
@@ -56,7 +59,7 @@ endif()
 foreach(script IN LISTS scripts)
   cmake_path(GET script STEM name)
   string(REPLACE _test "" name product.${name})
-  add_test(NAME ${prefix}${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/product/run ${CMAKE_BINARY_DIR} ${script})
+  add_test(NAME ${prefix}${name} COMMAND ${in_pool} ${CMAKE_CURRENT_SOURCE_DIR}/product/run ${CMAKE_BINARY_DIR} ${script})
   set_tests_properties(${prefix}${name} PROPERTIES
     TIMEOUT ${timeout} ENVIRONMENT MIXCAST_DEADLINE_S=${deadline} SKIP_RETURN_CODE 77)
   list(APPEND other_tests ${prefix}${name})

@@ -1,5 +1,5 @@
 # How each test may share the machine. ctest reads this once it has found the tests (journal/ci.md).
-#   realtime  The test depends on the wall clock, so it is pinned to cores that no other test uses.
+#   realtime  The test depends on the wall clock, so it runs after the compilers, in a pool of cores with room for it.
 #   virtual   Load cannot change the test's result, so it may run beside compilers.
 #   long      Only `make sanitize` runs the test under the sanitizers. The plain build always runs it.
 cmake_policy(VERSION 3.25)
@@ -10,17 +10,16 @@ foreach(area IN ITEMS @areas@)
   list(APPEND tests ${${area}_tests_TESTS})
 endforeach()
 
-# The cores that a real-time test needs. The first match counts.
+# The slots of a pool that a real-time test takes: about twice the cores that it uses on average. The first match counts.
 function(cores_of name result)
   set(cores 0)
   if(name MATCHES "^lab.ProcessMode.ASmallMesh|^product.(strangers|watch_page|page_ladder_faults|page_menus|ladder_inputs)$")
-    set(cores 7)  # A shaped mesh; seven attackers beside an event; several browsers; six events at once.
-  elseif(name MATCHES "^system.*SharedUplink|^product.(relay|source_to_screen|safety_net|transcoder|last_pictures|page_ladder_.*)$")
-    set(cores 4)
-  elseif(name IN_LIST browser_scripts OR name MATCHES "^(lab.(ProcessMode|Machines)|product.demo)")
-    set(cores 3)
-  elseif(name MATCHES "^(product|system)\\.")
+    set(cores 3)  # A shaped mesh; seven attackers beside an event; several browsers; six events at once.
+  elseif(name IN_LIST browser_scripts OR name MATCHES "^(lab.(ProcessMode|Machines)|system.*SharedUplink)"
+         OR name MATCHES "^product.(demo|relay|safety_net|transcoder|last_pictures|api_standby|two_server_encoder)$")
     set(cores 2)
+  elseif(name MATCHES "^(product|system)\\.")
+    set(cores 1)
   elseif(name MATCHES "^(http|ingest|net|os|roles)\\.|^standby.(Etcd|HandoverRequest|Links|StandbyGauge|DiskWatch)"
          OR name MATCHES "^lab.(Feeder|Spawn)|^archive.Queueing")
     set(cores 1)
@@ -36,6 +35,9 @@ set(longest_stories
   KnownIssue.AFullEdge)
 list(JOIN longest_stories | longest_stories)
 
+# Each takes over 100 s.
+set(longest_scripts "safety_net|standby|standby_health|files_as_shown|true_picture|ingest|truth|held_up|watch_page")
+
 # These scripts take real clients and bad input to the sanitized servers. `make sanitize` runs the others too.
 set(sanitized_scripts
   bad_input odd_input senders files ways_in whip ladder mishaps srt ingest  # Input.
@@ -50,11 +52,13 @@ foreach(test IN LISTS tests)
   set(labels virtual)
   if(cores)
     set(labels realtime)
-    set_tests_properties("${test}" PROPERTIES PROCESSORS ${cores} PROCESSOR_AFFINITY ON)
+    set_tests_properties("${test}" PROPERTIES PROCESSORS ${cores} RESOURCE_GROUPS pools:${cores})
   endif()
 
   # The widest and the longest start first.
-  if(name MATCHES "^product\\." OR cores GREATER 2)
+  if(name MATCHES "^product.(${longest_scripts})$")
+    set_tests_properties("${test}" PROPERTIES COST 1000)
+  elseif(name MATCHES "^product\\." OR cores GREATER 1)
     math(EXPR cost "100 * ${cores}")
     set_tests_properties("${test}" PROPERTIES COST ${cost})
   elseif(name MATCHES "${longest_stories}|^stories.shuffle")
