@@ -14,7 +14,7 @@ RealClient::RealClient(Instant now, UdpSocket socket, const ClientConfig& config
   web::PageConfig page = config.page;
   page.viewer.stopwatch = [] { return host_now().time_since_epoch(); };
   if (page.edges.empty()) {
-    page.viewer.held_back = [this](const Address& to) { return tab_->held_back(to); };
+    page.viewer.transport = &kDataChannels;
     viewer_ = std::make_unique<Viewer>(now, real_crypto(), page.viewer, fresh_seed());
     tab_ = open_tab(*viewer_, page.viewer.trackers);
     node_ = tab_.get();

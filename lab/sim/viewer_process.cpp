@@ -128,7 +128,7 @@ class ViewerProcess final : public Process {
     } else if constexpr (std::is_same_v<ViewerType, web::Page>) {
       viewer_.emplace(now.local, world_.crypto, page_of(world_, host_, std::move(config)), seed_);
     } else {
-      if (in_browser()) config.held_back = [this](const Address& to) { return tab_->held_back(to); };
+      if (in_browser()) config.transport = &kDataChannels;
       viewer_.emplace(now.local, world_.crypto, std::move(config), seed_);
     }
     if (const auto life = lifetime(world_.hosts[host_].behavior)) {

@@ -109,7 +109,7 @@ std::optional<Transmit> Swarm::poll_transmit(Instant now, ByteSpan buffer) {
     if (!transmit || job->slots == 0) jobs.erase(job);
     if (transmit) return transmit;
   }
-  if (uplink.wants_load() && uplink.may_send(now)) return poll_padding(now, buffer);
+  if (uplink.estimator().wants_load() && uplink.may_send(now)) return poll_padding(now, buffer);
   const auto due = std::ranges::find_if(mates, [&](const Mate& mate) { return mate.tell_by <= now; });
   return due == mates.end() ? std::nullopt : std::optional{seal(now, *due, buffer, nullptr, 0)};
 }
@@ -143,7 +143,8 @@ void Swarm::handle_note(Instant now, Instant arrived, Mate& from, const Note& no
   if (note.kind == Note::kEcho) {
     const wire::Echo echo{static_cast<wire::Stamp>(note.value >> 16), static_cast<wire::Stamp>(note.value)};
     const Duration elapsed = static_cast<wire::Stamp>(wire::stamp_of(arrived) - echo.sent) * wire::kStampStep;
-    uplink.handle_feedback(now, {id_of(from), echo, arrived - elapsed}, static_cast<int>(mates.size()), true);
+    uplink.estimator().handle_feedback(now, {id_of(from), echo, arrived - elapsed},
+                                       static_cast<int>(mates.size()), true);
   } else if (note.kind == Note::kUplink) {
     from.uplink = Rate::kbps(static_cast<double>(note.value));
     from.floor = note.segment;
@@ -180,7 +181,7 @@ void Swarm::handle_coded(Instant now, Mate& from, const wire::Coded& packet, con
 
 void Swarm::handle_message(Instant now, Mate& from, const wire::Message& message) {
   if (const auto* report = std::get_if<wire::ProbeReport>(&message)) {
-    uplink.handle_report(now, id_of(from), *report);
+    uplink.estimator().handle_report(now, id_of(from), *report);
   } else if (const auto* probe = std::get_if<wire::Probe>(&message)) {
     if (probe->ping) send_now(now, from, wire::ProbeReport{*probe->ping, from.echo});
   } else {
@@ -206,16 +207,16 @@ void Swarm::post_status(Instant now, Mate& to) {
 
 // The same probes as the product sends.
 std::optional<Transmit> Swarm::poll_ping(Instant now, ByteSpan buffer) {
-  if (uplink.probe_due(now) && !mates.empty()) {
+  if (uplink.estimator().probe_due(now) && !mates.empty()) {
     std::vector<NeighborId> witnesses;
     std::ranges::transform(mates, std::back_inserter(witnesses), id_of);
-    uplink.start_probe(now, witnesses);
+    uplink.estimator().start_probe(now, witnesses, {});
   }
-  while (const auto ping = uplink.poll_ping(now)) {
+  while (const auto ping = uplink.estimator().poll_ping(now)) {
     const wire::Message message = wire::Probe{ping->id};
     const auto to = std::ranges::find(mates, ping->to, id_of);
     if (to == mates.end()) continue;
-    uplink.note_ping_sent(static_cast<std::uint16_t>(links.next_counter(to->link)));
+    uplink.estimator().note_ping_sent(static_cast<std::uint16_t>(links.next_counter(to->link)));
     return seal(now, *to, buffer, &message, 16);
   }
   return std::nullopt;
@@ -228,7 +229,7 @@ std::optional<Transmit> Swarm::poll_padding(Instant now, ByteSpan buffer) {
     if (mate.seated && mate.heard > mate.opened) seated.push_back(&mate);
   }
   if (seated.empty()) {
-    uplink.abandon_probe(now);
+    uplink.estimator().abandon_probe(now);
     return std::nullopt;
   }
   const wire::Message padding = wire::Probe{.padding = kMaxPlaintext - 6};

@@ -36,7 +36,7 @@ class Swarm {
   void note_sent(Instant now, const Transmit& transmit);
   [[nodiscard]] bool cut_off(Instant now) const { return now - heard_ > 1s; }
   [[nodiscard]] Instant next_push() const {
-    return jobs.empty() && !uplink.wants_load() ? kNever : uplink.resume_at();
+    return jobs.empty() && !uplink.estimator().wants_load() ? kNever : uplink.resume_at();
   }
 
   [[nodiscard]] Rate stream_rate() const {

@@ -40,10 +40,10 @@ TEST(Probe, IsRepeatedEverMoreSeldomIfNobodyAnswers) {
   int probes = 0;
   for (Instant now{1h}; now < Instant{1h + 60s}; now += 20ms) {
     uplink.tick(now);
-    if (!uplink.probe_due(now)) continue;
+    if (!uplink.estimator().probe_due(now)) continue;
     ++probes;
-    uplink.start_probe(now, witness);
-    while (uplink.wants_load() || uplink.poll_ping(now)) uplink.note_sent(now, 1'000);
+    uplink.estimator().start_probe(now, witness, {});
+    while (uplink.estimator().wants_load() || uplink.estimator().poll_ping(now)) uplink.note_sent(now, 1'000);
   }
   EXPECT_LT(probes, 15);
 }
@@ -53,10 +53,10 @@ double first_load(Rate stream, const ProbePaths& paths) {
   Uplink uplink(std::nullopt, std::nullopt);
   uplink.set_stream_rate(stream);
   const Instant now{1h};
-  uplink.start_probe(now, std::array{NeighborId{0, 1}}, paths);
-  while (!uplink.poll_ping(now)) uplink.note_sent(now, 100);
+  uplink.estimator().start_probe(now, std::array{NeighborId{0, 1}}, paths);
+  while (!uplink.estimator().poll_ping(now)) uplink.note_sent(now, 100);
   double bytes = 0;
-  for (; uplink.wants_load(); bytes += 100) uplink.note_sent(now, 100);
+  for (; uplink.estimator().wants_load(); bytes += 100) uplink.note_sent(now, 100);
   return bytes;
 }
 

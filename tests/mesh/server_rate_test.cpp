@@ -34,8 +34,9 @@ struct Server {
     const wire::Echo echo{.sent = wire::stamp_of(now),
                           .received = wire::stamp_of(now + queue + peers[peer].lie),
                           .lost = peers[peer].lost += peers[peer].losing};
-    uplink.handle_feedback(now, {{static_cast<std::uint16_t>(peer)}, echo, now, peers[peer].counter += 10},
-                           static_cast<int>(peers.size()), peers[peer].served);
+    uplink.estimator().handle_feedback(
+        now, {{static_cast<std::uint16_t>(peer)}, echo, now, peers[peer].counter += 10},
+        static_cast<int>(peers.size()), peers[peer].served);
   }
 
   Rate line = kTold;

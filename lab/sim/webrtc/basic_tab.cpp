@@ -25,6 +25,7 @@ std::optional<Transmit> BasicTab::poll_transmit(Instant now, ByteSpan buffer) {
   now_ = now;
   switchboard_.set_shard(viewer_.trackers().shard());
   while (outbox_.empty()) {
+    viewer_.set_held_back(switchboard_.held_back());
     const auto transmit = viewer_.poll_transmit(now, buffer);
     if (!transmit && (!viewer_.finished() || !any_connection())) return std::nullopt;
     if (!transmit) switchboard_.handle_close(*any_connection());

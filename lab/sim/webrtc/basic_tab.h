@@ -23,7 +23,6 @@ class BasicTab : public Node, protected browser::Connections {
   [[nodiscard]] Instant next_wakeup() const final { return std::min(viewer_.next_wakeup(), next_tick_); }
   [[nodiscard]] bool finished() const final { return viewer_.finished(); }
 
-  [[nodiscard]] std::size_t held_back(const Address& to) const { return switchboard_.held_back(to); }
   // A simulated datagram lacks its media, so its size does not tell.
   void note_coded(Instant now) { edge_watch_.note_datagram(now, kMaxDatagram); }
   // When a channel last opened or brought a message.

@@ -8,8 +8,6 @@ namespace {
 
 // A large segment often loses a packet, so it always gets spares.
 constexpr int kBlocksPerSpare = 30;
-// Of the audience. For no more than these, all others would pay more for small rows than browsers save.
-constexpr double kFewBrowsers = 0.05;
 // Long enough to span keyframes, short enough to follow an encoder's swings.
 constexpr Duration kRateWindow = 4s;
 // A shorter window reads up to a third too high, for the keyframe at its start.
@@ -158,9 +156,12 @@ bool OriginSwarm::has_roots() const {
 Dealing OriginSwarm::deal(Instant now, const Segment& segment, const Context& context) {
   const SegmentId expected = std::max(std::exchange(last_spread_, segment.id) + 1, context.run);
   const auto& audience = context.audience;
-  if (audience) small_rows_ = audience->browsers > audience->viewers * kFewBrowsers;
-  policy_.set_has_browsers(small_rows_);
-  exchange_.set_has_browsers(small_rows_);
+  if (audience) {
+    const Transport& usual = transport_of_audience(audience->viewers, audience->browsers);
+    small_rows_ = usual.largest_datagram < kMaxDatagram;
+    policy_.set_audience(usual);
+    exchange_.set_audience(usual);
+  }
   burst_ = burst_.next(segment.born - std::exchange(last_dealt_, segment.born), segment.size, stream_rate_);
   surplus_.update(now, burst_, lane_rate(stream_rate_, store_.interval()) * wire::kLanes,
                   stream_rate_ > Rate{} ? audience_in(rung(), audience) : std::nullopt);

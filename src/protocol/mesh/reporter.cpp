@@ -23,8 +23,9 @@ Reporter::Reporter(Instant now, const Playback& playback, TrackerClient& tracker
 void Reporter::state(Instant now, Swarm& swarm) {
   Exchange& exchange = swarm.exchange();
   const Store& store = swarm.store();
-  // A browser that has had nothing yet has nothing to state, unless it must prove that it is captive.
-  const bool states = !exchange.in_browser() || store.last_verified() != kLongAgo ||
+  // Connections cost a tracker more, so over those a viewer that has had nothing yet states nothing, unless
+  // it must prove that it is captive.
+  const bool states = !swarm.neighbors().transport().connects || store.last_verified() != kLongAgo ||
                       exchange.counters().coded_sent > 0 || trackers_.reach() == Reach::kSymmetric;
   auto statement =
       states ? exchange.poll_statement(now, sources_of(now, swarm.lanes(), swarm.neighbors())) : std::nullopt;

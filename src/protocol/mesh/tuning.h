@@ -45,7 +45,7 @@ inline constexpr Duration kSuccession = 750ms;  // By then a failed root has bee
 
 // Each further lane from one neighbor counts as this much later: it queues there, and fails with the others.
 inline constexpr Duration kSharingPenalty = 10ms;
-inline constexpr int kWindowedRoom = 8;  // Repair on offer between browsers: what a new SCTP window holds.
+inline constexpr int kWindowedRoom = 8;  // Repair on offer over a windowed path: what a new window holds.
 
 // Finding neighbors.
 inline constexpr int kFewestNeighbors = 12;

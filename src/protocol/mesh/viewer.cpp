@@ -16,9 +16,9 @@ Seed link_seed(const Crypto& crypto, const ViewerConfig& config, const Seed& see
 
 Swarm::Host host_of(Instant now, const Crypto& crypto, ViewerConfig& config, const Seed& seed) {
   const LinkConfig links{config.channel, config.relay_uplink ? server_links(*config.relay_uplink) : kMaxLinks,
-                         config.link_secret, config.held_back != nullptr, config.relay_uplink.has_value()};
+                         config.link_secret, config.transport->connects, config.relay_uplink.has_value()};
   auto table = std::make_shared<LinkTable>(crypto, links, config.relay_uplink ? INT_MAX : kViewerSeats,
-                                           link_seed(crypto, config, seed));
+                                           link_seed(crypto, config, seed), *config.transport);
   return {.channel = {crypto, config.channel, config.omit_media},
           .seed = seed,
           .stopwatch = config.stopwatch,
@@ -27,8 +27,8 @@ Swarm::Host host_of(Instant now, const Crypto& crypto, ViewerConfig& config, con
           .table = table,
           .exchange = {.known_uplink = config.relay_uplink,
                        .conduct = std::move(config.conduct),
-                       .held_back = std::move(config.held_back),
-                       .egress = std::make_shared<Egress>(config.relay_uplink, config.max_upload)},
+                       .egress = std::make_shared<Egress>(config.relay_uplink, config.max_upload,
+                                                          *config.transport)},
           .trackers = TrackerClient{now, crypto, config.channel, config.trackers, table->links.self(),
                                     crypto.derive(seed, "trackers")}};
 }
@@ -39,7 +39,7 @@ Viewer::Viewer(Instant now, const Crypto& crypto, ViewerConfig config, const See
     : host_(host_of(now, crypto, config, seed)),
       swarms_(host_, *this, std::move(config.rung), config.all_rungs),
       playback_(now - config.startup, store(), events_),
-      joiner_(now, store(), neighbors().all(), playback_, exchange().in_browser()),
+      joiner_(now, store(), neighbors().all(), playback_, *config.transport),
       reporter_(now, playback_, trackers_, config.relay_uplink.has_value(), host_.exchange.conduct.get()),
       on_verified_(std::move(config.on_verified)),
       next_tick_(now) {
@@ -47,7 +47,7 @@ Viewer::Viewer(Instant now, const Crypto& crypto, ViewerConfig config, const See
   playback_.set_most_delay(config.most_delay);
   trackers_.set_presence({.relay = config.relay_uplink.has_value()});
   trackers_.set_ticket(std::move(config.ticket));
-  if (swarms_.watched().exchange().in_browser()) trackers_.keep_to_one_tracker(now);
+  if (config.transport->connects) trackers_.keep_to_one_tracker(now);
 }
 
 void Viewer::handle_datagram(Instant now, const Datagram& datagram) {

@@ -30,6 +30,8 @@ class Viewer final : public Node, private Swarm::Player {
   void note_channel_open(Instant now, const Address& to) {
     swarms_.watched().neighbors().skip_knock(now, to);
   }
+  // Before each poll_transmit(): all addresses for which the transport holds bytes back.
+  void set_held_back(std::span<const HeldBack> all) { host_.table->held_back.assign(all.begin(), all.end()); }
   void set_reaches_browsers(bool reaches) { trackers_.set_reaches_browsers(reaches); }
   void set_http_viewers(int count) { trackers_.set_http_viewers(count); }
   // Replaces the `rung` of its config.

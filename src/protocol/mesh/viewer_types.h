@@ -10,6 +10,7 @@
 #include "base/segment.h"
 #include "protocol/mesh/supply/conduct.h"
 #include "protocol/tracking/client/tracker_client.h"
+#include "protocol/transport/transport.h"
 
 namespace mixcast {
 
@@ -33,8 +34,8 @@ struct ViewerConfig {
   // A monotonic clock that only times the scheduler for ViewerStats. No decision depends on it.
   Duration (*stopwatch)() = nullptr;
   std::shared_ptr<Conduct> conduct;
-  // Only in a browser: the bytes that the channel to an address has taken from us, and not yet sent.
-  std::function<std::size_t(const Address&)> held_back;
+  // If it is windowed, the driver must call Viewer::set_held_back().
+  const Transport* transport = &kUdp;
   // Makes it a relay: it is told its uplink, and serves every lane to as many hosts as that allows.
   std::optional<Rate> relay_uplink;
   // For an edge: it always orders its lanes sealed, so that its shards can seal theirs.

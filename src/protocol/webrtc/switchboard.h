@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/fair_share.h"
+#include "protocol/transport/transport.h"
 #include "protocol/webrtc/endpoint.h"
 #include "protocol/webrtc/signals.h"
 
@@ -53,7 +54,8 @@ class Switchboard {
   // The host at its other end, unless it was open before.
   std::optional<Address> handle_open(Instant now, ConnectionId id);
   void handle_close(ConnectionId id);
-  [[nodiscard]] std::size_t held_back(const Address& to) const;
+  // What waits in the channels' buffers now. It is valid until the next call.
+  [[nodiscard]] std::span<const HeldBack> held_back();
   // False behind a symmetric NAT: no channel to a browser has opened, and either several have answered a
   // call, or two trackers see one connection at different ports.
   [[nodiscard]] bool reaches_browsers() const { return reached_browser_ || unreached_ < kUnreachedLimit; }
@@ -69,6 +71,7 @@ class Switchboard {
     ConnectionId id{};
     Address address;
     bool open = false;
+    bool drained = true;  // Its buffer was empty, and nothing has been sent since.
     Instant created;
     Instant used;   // By a datagram, either way.
     Instant heard;  // Anything.
@@ -108,6 +111,7 @@ class Switchboard {
   void describe_ourselves(Instant now, Channel& channel);
   void repeat(Instant now, Channel& channel);
   void ping(Instant now, Channel& channel);
+  void send_on(Channel& channel, ByteView message);
   void send_if_open(const Address& to, ByteView message);
   void close(const Channel& channel);
   [[nodiscard]] bool is_over(Instant now, const Channel& channel) const;
@@ -121,6 +125,8 @@ class Switchboard {
   std::optional<Address> shard_;
   bool expects_calls_;
   std::list<Channel> channels_;
+  std::vector<Channel*> undrained_;
+  std::vector<HeldBack> held_back_;
   std::vector<Spare> spares_;  // Oldest first.
   bool tested_nat_ = false;
   std::int32_t created_ = 0;

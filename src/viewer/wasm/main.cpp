@@ -147,9 +147,11 @@ class Peer {
   void transmit(Instant now) {
     switchboard_.set_shard(viewer_.trackers().shard());
     std::array<std::uint8_t, kMaxDatagram> buffer;
+    viewer_.set_held_back(switchboard_.held_back());
     while (const auto transmit = viewer_.poll_transmit(now, buffer)) {
       const ByteView datagram = ByteView{buffer}.first(transmit->size);
       switchboard_.send(now, transmit->to, datagram, viewer_.introducers().of(transmit->to, datagram));
+      viewer_.set_held_back(switchboard_.held_back());
     }
   }
 
@@ -233,7 +235,7 @@ void start(std::size_t size, int max_upload_kbps, bool has_net, bool logs_events
   ViewerConfig config{.trackers = trackers};
   config.most_delay = Showing::kMostDelay;
   config.startup = from_ms(waited_ms);
-  config.held_back = [](const Address& to) { return peer->switchboard().held_back(to); };
+  config.transport = &kDataChannels;
   config.max_upload = limit_of(max_upload_kbps);
   Seed seed{};
   Reader in{ByteView{input}.first(size)};

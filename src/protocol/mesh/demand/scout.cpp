@@ -13,9 +13,6 @@ constexpr Duration kEagerSearchPeriod = 300ms;
 constexpr Duration kClimbPeriod = 2000ms;  // For a strong relay that is far from the top.
 constexpr Duration kHushRest = 1500ms;
 constexpr Duration kUrgentSearchPeriod = 160ms;
-// A browser's dial takes about three times as many round trips, so it waits that much longer for the outcome.
-constexpr int kBrowserPatience = 3;
-
 constexpr wire::Bid kStrongBid = 100;
 constexpr int kHandful = 4;
 // The first two come at once, before any handshake can have ended.
@@ -66,7 +63,7 @@ void Scout::handle_candidates(Instant now, const Candidates& candidates) {
 void Scout::dial_edge(Instant now, const std::optional<Contact>& edge) {
   if (!edge || neighbors_.find(edge->id) != nullptr) return;
   neighbors_.dial(now, *edge);
-  if (exchange_.in_browser()) neighbors_.skip_knock(now, edge->address);
+  if (neighbors_.transport().connects) neighbors_.skip_knock(now, edge->address);
 }
 
 // Whoever hangs on the edge keeps an idle link to another. If the first dies, an order restores the lane for
@@ -125,7 +122,7 @@ void Scout::tick(Instant now, const Situation& situation) {
   call_for_help(now);
   keep_backup_edge(now);
 
-  const Duration period = search_period(now, situation) * (exchange_.in_browser() ? kBrowserPatience : 1);
+  const Duration period = search_period(now, situation) * neighbors_.transport().dial_slowness;
   if (now - searched_ >= period + rest() && neighbors_.size() > 0) search(now);
   prune(now);
 }
@@ -195,8 +192,8 @@ void Scout::call_for_help(Instant now) {
   const bool few = neighbors_.size() < tuning::kFewestNeighbors - 2;
   const bool in_reach = exchange_.stream_in_reach(now);
   if (in_reach) trackers_.note_stream_in_reach(now);
-  // A tracker pays for each call that it suggests. So a browser that is in finds the rest through leads.
-  const bool is_in = exchange_.in_browser() && in_reach && neighbors_.size() >= kHandful - 1;
+  // A tracker pays for each call that it suggests. So a caller that is in finds the rest through leads.
+  const bool is_in = neighbors_.transport().connects && in_reach && neighbors_.size() >= kHandful - 1;
   const Duration gap = is_in ? (deprived ? 6s : few ? 15s : 60s) : (deprived ? 500ms : few ? 2s : 15s);
   const bool misses_edge =
       trackers_.edge() && (edge() == nullptr || now - edge()->path.heard() > kEdgeSilence);

@@ -37,7 +37,7 @@ class Carrier {
   [[nodiscard]] double claim(Instant now) const;
 
  private:
-  // A browser takes seconds to find a new supplier, and to open a channel to it.
+  // It can take seconds to find a new supplier, and to connect to it.
   static constexpr Duration kDrain = 5s;
 
   std::unique_ptr<Swarm> swarm_;

@@ -10,7 +10,8 @@ namespace mixcast {
 
 // Measures a viewer's downlink while it is full. A link that has a queue, or drops, delivers at exactly its
 // bandwidth. So a hiccup, whose backlog drains fast, does not look like a narrow line. A sender's queue or an
-// SCTP window delays datagrams too, but lets them through unevenly, so only windows that agree are believed.
+// congestion window delays datagrams too, but lets them through unevenly, so only windows that agree are
+// believed.
 class DownlinkGauge {
  public:
   struct Arrival {

@@ -21,7 +21,7 @@ class RungChooser {
     bool playing = false;
     bool lacking = false;  // A lane has no supplier, and is sold out.
     bool behind = false;   // A piece is long overdue, though newer ones come.
-    bool rough = false;    // It is a browser, or its neighbors meet late pieces.
+    bool rough = false;    // It has windows, or its neighbors meet late pieces.
   };
   struct Choice {
     Rung rung = kWholeStream;

@@ -6,24 +6,25 @@
 
 #include "base/ids.h"
 #include "protocol/link/datagrams.h"
+#include "protocol/transport/transport.h"
 
 namespace mixcast {
 
-// Who named each of the browsers that we have lately heard of. That host has a channel to it, so a browser
-// that dials another one signals through that host.
+// Who named each of the hosts that we have lately heard of, and that take only connections. The one who named
+// it has a connection to it, so a dial signals through that one.
 class Introducers {
  public:
   void note(const Contact& named, const Address& introducer) {
-    if (!named.address.browser) return;
+    if (!transport_at(named.address).connects) return;
     std::erase_if(entries_, [&](const Entry& entry) { return entry.named == named.address; });
     if (entries_.size() == kMaxEntries) entries_.erase(entries_.begin());
     entries_.push_back({named.address, introducer});
   }
 
-  // Only a dial is worth a new connection to a browser. One that dials us opens its own.
-  [[nodiscard]] std::optional<Address> of(const Address& browser, ByteView datagram) const {
+  // Only a dial is worth a new connection. A host that dials us opens its own.
+  [[nodiscard]] std::optional<Address> of(const Address& callee, ByteView datagram) const {
     if (datagram[0] != linking::kFirstHandshake) return std::nullopt;
-    const auto entry = std::ranges::find(entries_, browser, &Entry::named);
+    const auto entry = std::ranges::find(entries_, callee, &Entry::named);
     return entry == entries_.end() ? std::nullopt : std::optional{entry->introducer};
   }
 

@@ -13,8 +13,9 @@ constexpr Duration kStillFull = 1s;
 
 }  // namespace
 
-LinkTable::LinkTable(const Crypto& crypto, const LinkConfig& config, int seat_count, const Seed& seed)
-    : links(crypto, config, seed), seats(seat_count, links.slots()) {}
+LinkTable::LinkTable(const Crypto& crypto, const LinkConfig& config, int seat_count, const Seed& seed,
+                     const Transport& own)
+    : transport(own), links(crypto, config, seed), seats(seat_count, links.slots()) {}
 
 void LinkTable::note_arrival(Instant now, Neighbor& from, ReceiveClock::Arrival arrival) {
   arrival.from = from.id;

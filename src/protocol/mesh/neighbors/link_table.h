@@ -11,7 +11,8 @@ class Neighborhood;
 // and its bans. Each rung sees it through a Neighborhood, and nothing else touches it.
 class LinkTable {
  public:
-  LinkTable(const Crypto& crypto, const LinkConfig& config, int seat_count, const Seed& seed);
+  LinkTable(const Crypto& crypto, const LinkConfig& config, int seat_count, const Seed& seed,
+            const Transport& own = kUdp);
 
   void note_arrival(Instant now, Neighbor& from, ReceiveClock::Arrival arrival);
   // For each datagram: how many before it have turned out missing.
@@ -22,6 +23,8 @@ class LinkTable {
   [[nodiscard]] bool avoids(Instant now, const Contact& peer) const;
   [[nodiscard]] Instant suspect_until(const Contact& peer) const;
 
+  const Transport& transport;
+  std::vector<HeldBack> held_back;  // As the driver last said.
   Links links;
   Seats seats;
   std::vector<Neighborhood*> rungs;

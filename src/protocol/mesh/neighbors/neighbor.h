@@ -2,22 +2,21 @@
 
 #include "protocol/link/links.h"
 #include "protocol/mesh/neighbors/path_health.h"
+#include "protocol/transport/transport.h"
 
 namespace mixcast {
 
 // The facts about one neighbor. Only Neighborhood writes them: all other parts see a const Neighbor, and keep
 // what they think of it in a PerNeighbor of their own.
 struct Neighbor {
-  static constexpr std::int64_t kUsualWindow = 24'000;  // SCTP's, in bytes, at about 0.5% loss.
-
   NeighborId id;
   PeerId peer{};
   Instant opened;
   PathHealth path;
-  // Both ends are browsers, so SCTP's congestion window lies under our pacer. With the usual loss it holds
-  // about one lane's share of a keyframe, and what exceeds it waits for a round trip, then for another.
-  bool windowed = false;
-  int held_back = 0;  // The bytes that wait so.
+  PathTraits traits;
+
+  bool windowed = false;  // Its path has a window, and we have read it.
+  int held_back = 0;      // The bytes that wait for that.
 
   // Its last status to us.
   std::optional<Instant> status_heard;
@@ -36,8 +35,9 @@ struct Neighbor {
   // seldom waits for it, so near neighbors and low rungs share a link, and leave the supplier's seats to
   // others.
   [[nodiscard]] Duration sharing_penalty(Rate lane) const {
-    const std::int64_t in_flight = windowed ? lane.bytes_in(path.round_trip()) : 0;
-    return tuning::kSharingPenalty + 2 * path.round_trip() * std::min(in_flight, kUsualWindow) / kUsualWindow;
+    if (!windowed) return tuning::kSharingPenalty;
+    const std::int64_t in_flight = std::min(lane.bytes_in(path.round_trip()), traits.window);
+    return tuning::kSharingPenalty + 2 * path.round_trip() * in_flight / traits.window;
   }
   // The packets that it may be offered beyond its lanes.
   [[nodiscard]] int window_room() const {

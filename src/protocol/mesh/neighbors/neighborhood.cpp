@@ -108,11 +108,21 @@ void Neighborhood::note_order(Instant now, const Neighbor& supplier) {
 }
 
 void Neighborhood::note_held_back(const Neighbor& neighbor, int bytes) {
-  own(neighbor).windowed = contact(neighbor).address.browser;
+  own(neighbor).windowed = neighbor.traits.window > 0;
   own(neighbor).held_back = bytes;
   // A coded packet may be among them.
   if (bytes > 0 && seats_.held_by(ticked_, neighbor.id))
     seats_.extend(ticked_, neighbor.id, ticked_ + kSeatCooling);
+}
+
+std::int64_t Neighborhood::read_windows() {
+  std::int64_t total = 0;
+  for (const Neighbor* neighbor : open_) {
+    const auto held = std::ranges::find(table_->held_back, contact(*neighbor).address, &HeldBack::to);
+    note_held_back(*neighbor, held != table_->held_back.end() ? static_cast<int>(held->bytes) : 0);
+    total += neighbor->held_back;
+  }
+  return total;
 }
 
 bool Neighborhood::grant_favor(Instant now, const Neighbor& neighbor) {
@@ -371,7 +381,9 @@ void Neighborhood::adopt(Instant now, const Neighbor& linked) {
 void Neighborhood::enter(Instant now, NeighborId id, const PathHealth& path) {
   const Contact& peer = links_.peer(id.link);
   auto& entry = by_link_[id.link];
-  entry = std::make_unique<Entry>(Entry{{.id = id, .peer = peer.id, .opened = now, .path = path}, now});
+  entry = std::make_unique<Entry>(Entry{
+      {.id = id, .peer = peer.id, .opened = now, .path = path, .traits = transport().path_to(peer.address)},
+      now});
   const Neighbor& neighbor = *open_.emplace_back(&entry->neighbor);
   by_tag_.insert(std::ranges::upper_bound(by_tag_, tag_of(&neighbor), {}, tag_of), &neighbor);
   MIXCAST_TRACE("neighbor.met", {"peer", peer.id}, {"address", peer.address},

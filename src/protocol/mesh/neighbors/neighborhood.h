@@ -23,6 +23,7 @@ class Neighborhood {
   ~Neighborhood();
 
   [[nodiscard]] Rung rung() const { return rung_; }
+  [[nodiscard]] const Transport& transport() const { return table_->transport; }
   [[nodiscard]] PeerId self() const { return links_.self(); }
   [[nodiscard]] const Neighbor* find(NeighborId id) const;
   [[nodiscard]] const Neighbor* find(PeerId peer) const;
@@ -59,7 +60,7 @@ class Neighborhood {
 
   // A neighbor's health. See PathHealth.
   [[nodiscard]] bool suspects(const Neighbor& neighbor, Cadence cadence) const {
-    // A full SCTP window is silent until it is acknowledged.
+    // A full window is silent until it is acknowledged.
     const Duration grace = neighbor.windowed ? neighbor.path.round_trip() * 3 / 2 : 0ms;
     return neighbor.path.liveness().suspect(table_->clock.now() - grace, cadence);
   }
@@ -74,6 +75,8 @@ class Neighborhood {
   void penalize(const Neighbor& neighbor, Duration penalty) { own(neighbor).path.penalize(penalty); }
   void note_delivery(const Neighbor& neighbor) { own(neighbor).path.note_delivery(); }
   void note_held_back(const Neighbor& neighbor, int bytes);
+  // Takes over what the driver has said that it holds back for each neighbor. Returns the sum.
+  std::int64_t read_windows();
   // Leads, introductions and dials cost us more than they cost whoever asks, so each may ask only so often.
   [[nodiscard]] bool grant_favor(Instant now, const Neighbor& neighbor);
 

@@ -12,13 +12,11 @@ constexpr Duration kUnnoticed = 400ms;
 // Or for this much longer in a partition, where we call less often, or if no tracker is there to answer. To
 // fetch too much costs a little delay; to fetch too little, all up to the next keyframe.
 constexpr Duration kSlowReturn = 800ms;
-// And this much longer in a browser, whose channels open first. More would be a backlog that comes too late.
-constexpr Duration kReopening = 400ms;
 // Two may come in a row. To wait out a longer cut by mistake would break promise 3.
 constexpr Duration kLongestHiccups = 3s;
 // For a keyframe, or a segment that has to be ordered twice.
 constexpr Duration kFetchTime = 700ms;
-// A backlog trickles through a browser's new SCTP windows. From this age on, it would come no sooner than the
+// A backlog trickles through new windows. From this age on, it would come no sooner than the
 // next keyframe, unless those are further apart than the usual two seconds.
 constexpr Duration kLongBacklog = 1s;
 constexpr Duration kRareKeyframes = 2500ms;
@@ -26,11 +24,11 @@ constexpr Duration kRareKeyframes = 2500ms;
 }  // namespace
 
 Joiner::Joiner(Instant now, const Store& store, const std::vector<const Neighbor*>& neighbors,
-               Playback& playback, bool in_browser)
+               Playback& playback, const Transport& transport)
     : store_(&store),
       neighbors_(&neighbors),
       playback_(playback),
-      in_browser_(in_browser),
+      transport_(transport),
       contact_(now),
       advanced_(now) {}
 
@@ -178,7 +176,7 @@ void Joiner::note_contact(Instant now, Instant at) {
     return;
   left_ = last;
   const bool partition = company_ > last && now - company_ > kUnnoticed;
-  back_ = std::min(at, partition ? now - slow_return() : now) - kUnnoticed - (in_browser_ ? kReopening : 0ms);
+  back_ = std::min(at, partition ? now - slow_return() : now) - kUnnoticed - transport_.reopening;
   if (state_ == State::kPlaying || !away(now)) return;
   has_edge_ = false;
   target_.reset();
@@ -211,7 +209,7 @@ void Joiner::aim_at_keyframe(Instant now, const Neighbor& from) {
   if (held.since_keyframe == UINT8_MAX || age > Playback::kLongestWait - kFetchTime ||
       held.newest - held.since_keyframe < playback_.cursor())
     return;
-  if (in_browser_ && age > kLongBacklog && age < kRareKeyframes) return;
+  if (transport_.windowed && age > kLongBacklog && age < kRareKeyframes) return;
   const SegmentId keyframe = held.newest - held.since_keyframe;
   if (!target_ || (store_->find(*target_) == nullptr && keyframe > *target_)) aim(now, keyframe);
   state_ = State::kFetching;

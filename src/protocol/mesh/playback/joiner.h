@@ -22,7 +22,7 @@ class Joiner {
   enum class State { kFinding, kFetching, kPlaying, kSuspended };
 
   Joiner(Instant now, const Store& store, const std::vector<const Neighbor*>& neighbors, Playback& playback,
-         bool in_browser = false);
+         const Transport& transport = kUdp);
 
   // `round_trip`: of the request that it last answered. `unanswered`: when the last one left that was lost.
   void note_tracker(Instant now, Duration round_trip = {}, Instant unanswered = kNever);
@@ -69,7 +69,7 @@ class Joiner {
   const Store* store_;
   const Neighbors* neighbors_;
   Playback& playback_;
-  bool in_browser_;
+  const Transport& transport_;
   State state_ = State::kFinding;
   std::optional<SegmentId> target_;
   Instant aimed_;  // When the target was chosen.

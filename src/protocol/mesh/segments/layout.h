@@ -7,6 +7,7 @@
 #include "protocol/link/links.h"
 #include "protocol/mesh/segments/piece.h"
 #include "protocol/tracking/receipt.h"
+#include "protocol/transport/transport.h"
 #include "protocol/wire/codec.h"
 
 // How a segment becomes blocks, and its packets are dealt over the lanes. What is coded is the segment's
@@ -23,11 +24,8 @@ inline constexpr std::size_t kTokenBytes = 16;  // Of a simulated segment's medi
 // For a row and its seal.
 inline constexpr std::size_t kRoomForRow = kMaxPlaintext - wire::kStampBytes - wire::kCodedOverhead;
 inline constexpr std::size_t kMaxRowBytes = kRoomForRow - sizeof(Signature);
-// What one of Chromium's SCTP packets holds beside an acknowledgement. A longer datagram takes two packets,
-// and so twice the CPU, twice the loss and twice the acknowledgements. Small rows fit, unless they are
-// sealed.
-inline constexpr std::size_t kChannelDatagram = 1144;
-inline constexpr std::size_t kSmallRowBytes = kRoomForRow - (kMaxDatagram - kChannelDatagram);
+// Small rows fit the datagrams of every transport, unless they are sealed.
+inline constexpr std::size_t kSmallRowBytes = kRoomForRow - (kMaxDatagram - kLeastDatagram);
 static_assert(coding::kMaxBlocks * (kSmallRowBytes - coding::kMaxBlocks) >= UINT16_MAX + kBodyOverhead);
 
 // Of the smallest tree of seals that has so many leaves.

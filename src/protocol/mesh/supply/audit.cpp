@@ -13,7 +13,7 @@ constexpr Duration kWariness = 2min;
 constexpr Duration kUnproven = 50ms;
 // Fewer starve at the origin in any small event on poor lines.
 constexpr int kCrowd = 3;
-// Between statements. A trial waits for those, and browsers make theirs up to three times less often.
+// Between statements. A trial waits for those, and hosts that dial slowly make theirs less often.
 constexpr Duration kUsualPeriod = 2s;
 
 }  // namespace
@@ -27,7 +27,7 @@ void Audit::tick(Instant now, Neighborhood& neighbors, bool flowing, int free_pl
   // Without the trackers nobody could be vouched for.
   const bool in_session = flowing && now - books_.answered() < books_.period();
   const auto slowness =
-      std::clamp<std::int64_t>((books_.period() + kUsualPeriod / 2) / kUsualPeriod, 1, has_browsers_ ? 3 : 1);
+      std::clamp<std::int64_t>((books_.period() + kUsualPeriod / 2) / kUsualPeriod, 1, most_slowness_);
   for (const Neighbor* neighbor : neighbors.all()) {
     const bool was_rationed = credits_[*neighbor].rationed;
     const bool was_believed = credits_[*neighbor].ceiling > tuning::kPlayingBid;
@@ -56,7 +56,7 @@ void Audit::assess(Instant now, const Neighbor& neighbor, const Address& address
   if (credit.appointed || !is_on(Rule::kLedger)) return;
   credit.given = verdict ? verdict->given : wary(now) ? 0 : tuning::kReceivers;
   if (!verdict && wary(now) && now - record.listed > kAnswerWait) books_.inquire(neighbor, now);
-  // A symmetric NAT shows each host another port. So does every browser, but a captive one reaches no other.
+  // A symmetric NAT shows each host another port. So do connections, but no captive has a windowed path.
   const auto elsewhere = [&](std::uint16_t port) { return port != 0 && port != address.port; };
   credit.captive = !neighbor.windowed && std::ranges::any_of(record.ports, elsewhere);
   if (relays_) {

@@ -16,9 +16,6 @@ constexpr double kHushOfUplink = 0.1;
 // Of a server's uplink. When roots fail, hundreds call, and even to refuse them all would make its lanes
 // late. So beyond this it answers only their statuses, and its receivers.
 constexpr double kSiege = 0.1;
-// A browser's SCTP acknowledges every second message, and each one that comes alone, with 93 bytes. At
-// 6 Mbit/s that takes 300 kbit/s of its uplink.
-constexpr std::size_t kAckBytesPerMessage = 56;
 constexpr std::size_t kLeads = 3;
 constexpr std::size_t kEdgeSearch = 400;
 
@@ -45,7 +42,8 @@ Exchange::Exchange(const Crypto& crypto, Neighborhood& neighbors, const Store& s
       config_(std::move(config)),
       passes_(crypto, neighbors),
       egress_(config_.egress ? config_.egress
-                             : std::make_shared<Egress>(config_.known_uplink, config_.max_upload)),
+                             : std::make_shared<Egress>(config_.known_uplink, config_.max_upload,
+                                                        neighbors.transport())),
       books_(neighbors.max_links()),
       audit_(books_, config_.relays, neighbors.max_links()),
       supplier_(neighbors, store, audit_.credits(), policy),
@@ -56,9 +54,9 @@ Exchange::Exchange(const Crypto& crypto, Neighborhood& neighbors, const Store& s
 
 const Neighbor* Exchange::receive(Instant now, const Datagram& datagram, wire::Packet& packet) {
   uplink_.note_behind(now - datagram.arrived);
-  if (in_browser()) {
-    uplink_.note_overhead(now, kAckBytesPerMessage);
-    control_.note_sent(kAckBytesPerMessage);
+  if (const std::size_t ack_bytes = neighbors_.transport().path_to(datagram.from).ack_bytes; ack_bytes > 0) {
+    uplink_.note_overhead(now, ack_bytes);
+    control_.note_sent(ack_bytes);
   }
   const Neighbor* from = neighbors_.receive(now, datagram, packet);
   if (from == nullptr || !passes_.admit(now, *from, packet)) return nullptr;
@@ -94,7 +92,7 @@ void Exchange::leave() {
 }
 
 std::optional<Transmit> Exchange::poll_transmit(Instant now, ByteSpan buffer) {
-  if (in_browser()) read_windows(now);
+  if (neighbors_.transport().windowed) read_windows(now);
   if (const auto transmit = compose(now, buffer)) {
     note_sent(now, *transmit);
     return transmit;
@@ -156,13 +154,8 @@ bool Exchange::stream_in_reach(Instant now) const {
 void Exchange::read_windows(Instant now) {
   if (now - windows_read_ < 4ms) return;
   windows_read_ = now;
-  std::int64_t total = 0;
-  for (const Neighbor* neighbor : neighbors_.all()) {
-    neighbors_.note_held_back(*neighbor,
-                              static_cast<int>(config_.held_back(neighbors_.contact(*neighbor).address)));
-    total += neighbor->held_back;
-  }
-  if (measures_) uplink_.note_held_back(now, total);
+  const std::int64_t total = neighbors_.read_windows();
+  if (measures_) uplink_.estimator().note_held_back(now, total);
   pusher_.unpark(now);
 }
 
@@ -185,7 +178,7 @@ void Exchange::handle(Instant now, Instant arrived, const Neighbor& from, const 
   } else if (const auto* probe = std::get_if<wire::Probe>(&message)) {
     prober_.handle_probe(from, *probe);
   } else if (const auto* report = std::get_if<wire::ProbeReport>(&message)) {
-    uplink_.handle_report(now, from.id, *report);
+    uplink_.estimator().handle_report(now, from.id, *report);
   }
 }
 
@@ -199,8 +192,8 @@ void Exchange::handle_status(Instant now, Instant arrived, const Neighbor& from,
   neighbors_.note_status_heard(arrived, from, status, offer);
   if (status.echo) {
     const Instant sent = arrived - wire::between(status.echo->sent, wire::stamp_of(arrived));
-    uplink_.handle_feedback(now, {from.id, *status.echo, sent, neighbors_.next_counter(from)},
-                            neighbors_.size(), from.served_lanes != 0);
+    uplink_.estimator().handle_feedback(now, {from.id, *status.echo, sent, neighbors_.next_counter(from)},
+                                        neighbors_.size(), from.served_lanes != 0);
   }
   for (const wire::StandingOrder& order : supplier_.handle_orders(
            now, from, audit_.credits()[from].believed(status.orders, supplier_.lanes_of(from))))
@@ -210,8 +203,8 @@ void Exchange::handle_status(Instant now, Instant arrived, const Neighbor& from,
 void Exchange::handle_wish(const Neighbor& from, const wire::Wish& wish) {
   std::vector<std::pair<Duration, wire::Lead>> leads;
   const auto in_reach = [&](const Neighbor& other) {
-    if (!neighbors_.contact(other).address.browser) return true;
-    return neighbors_.contact(from).address.browser && !from.offer.captive && !other.offer.captive;
+    if (!other.traits.far_end->connects) return true;
+    return from.traits.far_end->connects && !from.offer.captive && !other.offer.captive;
   };
   // An edge knows every offer in its shard. It gives the best of a few, or all would flock to the same.
   const auto& all = neighbors_.all();
@@ -302,8 +295,7 @@ std::optional<Transmit> Exchange::send_push(Instant now, const Push& push, ByteS
   Writer out = Neighborhood::begin(now, buffer);
   const std::size_t bytes =
       wire::kCodedOverhead + packet.seal.size() + packet.row.size() + segment->omitted_bytes();
-  const bool in_channel = in_browser() || neighbors_.contact(*to).address.browser;
-  const std::size_t room = out.room() - (in_channel ? kMaxDatagram - kChannelDatagram : 0);
+  const std::size_t room = out.room() - (kMaxDatagram - to->traits.largest_datagram);
   add_status(now, *to, out, room - std::min(room, bytes));
   wire::write(out, packet);
   pusher_.note_sent(*to, push, neighbors_.next_counter(*to));
@@ -320,7 +312,7 @@ std::optional<Transmit> Exchange::send_push(Instant now, const Push& push, ByteS
 void Exchange::charge(Instant now, const Neighbor& to, const Transmit& transmit) {
   if (store_.stream_rate() == Rate{}) return;
   const Rate stream = lane_rate(store_.stream_rate(), store_.interval()) * wire::kLanes;
-  const Duration share = stream.time_for(transmit.size + transmit.omitted + transmit.to.header_bytes());
+  const Duration share = stream.time_for(transmit.size + transmit.omitted + to.traits.header_bytes);
   audit_.note_pushed(now, to, share);
 }
 

@@ -19,7 +19,8 @@ struct Egress {
     std::uint64_t control_bytes = 0;
   };
 
-  Egress(std::optional<Rate> known, std::optional<Rate> cap) : uplink(known, cap) {}
+  Egress(std::optional<Rate> known, std::optional<Rate> cap, const Transport& transport = kUdp)
+      : uplink(known, cap, transport) {}
 
   Uplink uplink;
   ControlLoad control;
@@ -34,8 +35,7 @@ struct ExchangeConfig {
   // Adds what the host wants from a neighbor to a status for it.
   std::function<void(Instant, NeighborId, wire::Status&)> add_orders;
   std::shared_ptr<Conduct> conduct;
-  std::function<std::size_t(const Address&)> held_back;  // See ViewerConfig.
-  std::shared_ptr<Egress> egress;                        // By default it has one of its own.
+  std::shared_ptr<Egress> egress;  // By default it has one of its own.
   bool is_edge = false;
 };
 
@@ -74,7 +74,7 @@ class Exchange {
   // See Node.
   void note_overhead(Instant now, std::size_t bytes);
   [[nodiscard]] Instant next_push() const {
-    return pusher_.idle() && !uplink_.wants_load() ? kNever : uplink_.resume_at();
+    return pusher_.idle() && !uplink_.estimator().wants_load() ? kNever : uplink_.resume_at();
   }
 
   // To and from the trackers.
@@ -83,7 +83,7 @@ class Exchange {
   void handle_verdicts(Instant now, const tracking::Verdicts& verdicts) {
     books_.handle_verdicts(now, verdicts);
   }
-  void set_has_browsers(bool has) { audit_.set_has_browsers(has); }
+  void set_audience(const Transport& usual) { audit_.set_audience(usual); }
   void note_cheat(Instant now) { audit_.note_cheat(now); }
   void set_credentials(const std::optional<ticket::PublicKeys>& keys, const ticket::SignedPass* own,
                        std::optional<EventTime> clock) {
@@ -98,7 +98,6 @@ class Exchange {
   [[nodiscard]] schedule::Solver solver() const {
     return config_.conduct ? config_.conduct->solver() : schedule::assign;
   }
-  [[nodiscard]] bool in_browser() const { return static_cast<bool>(config_.held_back); }
   [[nodiscard]] bool mixes() const { return !config_.conduct || config_.conduct->mixes(); }
   // Whether new segments are reaching us or our neighbors. While the source is silent they still hold old
   // ones.

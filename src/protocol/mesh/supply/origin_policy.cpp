@@ -4,9 +4,9 @@ namespace mixcast {
 namespace {
 
 constexpr double kFarHandicap = 1.3;  // Off a bid, for each ms of round trip.
-// Of what it would book. Browsers' handshakes and calls cross its line, most of all in a crowd.
-constexpr double kBesideChannels = 0.92;
-// Browsers take this long to call a new root. If a lane changed its roots faster, nobody would get some
+// Of what it would book. The handshakes and calls of connections cross its line, most of all in a crowd.
+constexpr double kBesideConnections = 0.92;
+// It takes this long to connect to a new root. If a lane changed its roots faster, nobody would get some
 // packets.
 constexpr Duration kSettling = 1500ms;
 // Or a root could fall silent for a moment, and then order its past again and again.
@@ -47,7 +47,7 @@ void OriginPolicy::tick(std::span<const Auction> auctions) {
 // No room is kept for urgent orders: whoever got it would stay for good, and every keyframe would drain more
 // slowly for all. The urgent room is only what the normal one would be without a burst of control traffic.
 Rooms OriginPolicy::rooms(Instant /*now*/, int auction, const Capacity& capacity) const {
-  const double bookable = terms.bookable * (has_browsers_ ? kBesideChannels : 1);
+  const double bookable = terms.bookable * (audience_->connects ? kBesideConnections : 1);
   const auto share_of = [&](double lanes) {
     const auto all = static_cast<int>(lanes * bookable / capacity.headroom.factor());
     return Room{std::max((all + auction) / wire::kLanes, 1), INT_MAX};
@@ -76,7 +76,7 @@ Policy::Ruling OriginPolicy::rule_on(Instant now, const Neighbor& bidder, const 
     return now - place.since < kSettling && place.order.bid > tuning::kPlayingBid;
   };
   const bool settling =
-      has_browsers_ && auction.free_places() == 0 && std::ranges::any_of(auction.places(), is_new);
+      audience_->connects && auction.free_places() == 0 && std::ranges::any_of(auction.places(), is_new);
   if (!order.urgent) return {.refused = settling};
 
   for (const Auction::Place& place : auction.places()) {

@@ -30,7 +30,7 @@ class OriginPolicy final : public Policy {
   [[nodiscard]] bool hurries(Instant now, const Neighbor& to, const wire::StandingOrder& order,
                              const Auction& auction) override;
   [[nodiscard]] Rate expected_rate() const override;
-  void set_has_browsers(bool has) { has_browsers_ = has; }
+  void set_audience(const Transport& usual) { audience_ = &usual; }
 
  private:
   struct Root {
@@ -42,7 +42,7 @@ class OriginPolicy final : public Policy {
   const Neighborhood& neighbors_;
   PerNeighbor<Root> roots_;
   wire::LaneSet roomy_ = 0;  // The lanes in which two roots have room.
-  bool has_browsers_ = false;
+  const Transport* audience_ = &kUdp;
   Rate expected_rate_;
   Instant roots_expected_ = kLongAgo;
 };

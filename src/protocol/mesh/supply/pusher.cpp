@@ -22,8 +22,8 @@ constexpr Duration kSwamped = 650ms;
 constexpr Duration kOldestBacklog = 2s;
 
 constexpr std::size_t kPushesPerLink = 48;
-// Beyond this, a push waits for SCTP's window with us, where it can still be dropped, and where it neither
-// holds up statuses nor is charged to the pacer.
+// Beyond this, a push waits for the path's window with us, where it can still be dropped, and where it
+// neither holds up statuses nor is charged to the pacer.
 constexpr int kMostHeldBack = 4000;
 
 }  // namespace

@@ -24,7 +24,7 @@ class Pusher {
 
   // The next to leave.
   [[nodiscard]] std::optional<Push> take(Instant now);
-  // Queues again what has waited for its receiver: for a browser's channel to run empty, or for its pace.
+  // Queues again what has waited for its receiver: for its window's queue to run empty, or for its pace.
   void unpark(Instant now);
   // `counter` is that of the datagram that it leaves in.
   void note_sent(const Neighbor& to, const Push& push, std::uint16_t counter);

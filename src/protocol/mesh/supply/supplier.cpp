@@ -181,20 +181,20 @@ void Supplier::spread_news(Instant now) {
   next_news_ = now + (capacity_ * kNewsShare).time_for(neighbors_.size() * kStatusBytes);
 }
 
-bool Supplier::tops_browsers() const {
-  const auto is_browser = [&](const Neighbor* each) { return neighbors_.contact(*each).address.browser; };
+bool Supplier::tops_slow_movers() const {
+  const auto is_slow = [](const Neighbor* each) { return each->traits.far_end->connects; };
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     const Feed& feed = feeds_[lane];
     if (feed.age && !feed.path.empty() && feed.path.size() <= kTopHops && receivers(lane) > 2)
-      return std::ranges::any_of(neighbors_.all(), is_browser);
+      return std::ranges::any_of(neighbors_.all(), is_slow);
   }
   return false;
 }
 
-// Browsers take seconds to leave a crowded host, and near a root, a whole tree waits in its queue meanwhile.
-// So there, urgent orders get no room of their own.
+// Those who must connect take seconds to leave a crowded host, and near a root, a whole tree waits in its
+// queue meanwhile. So there, urgent orders get no room of their own.
 void Supplier::set_room(Instant now) {
-  const double crowding = tops_browsers() ? tuning::kBookable / tuning::kUrgentBookable : 1;
+  const double crowding = tops_slow_movers() ? tuning::kBookable / tuning::kUrgentBookable : 1;
   const Policy::Capacity capacity{lanes(), lanes_beside(std::min(control_, lasting_control_)) * crowding,
                                   store_.headroom()};
   for (int i = 0; i < std::ssize(auctions_); ++i) auctions_[i].set_room(policy_.rooms(now, i, capacity));

@@ -50,7 +50,7 @@ class Supplier {
   [[nodiscard]] wire::Offer offer(Instant now, const Neighbor& to) const;
 
   void spread_news(Instant now);
-  [[nodiscard]] bool tops_browsers() const;
+  [[nodiscard]] bool tops_slow_movers() const;
   void set_room(Instant now);
   [[nodiscard]] bool wins_place(Instant now, const Neighbor& from, const wire::StandingOrder& order);
   void admit(Instant now, const Neighbor& from, const wire::StandingOrder& order);

@@ -13,24 +13,24 @@ bool takes_padding(Instant now, const Seats& seats, const Neighbor& neighbor) {
 }  // namespace
 
 std::optional<Transmit> Prober::poll_ping(Instant now, ByteSpan buffer) {
-  if (uplink_.probe_due(now)) start(now);
-  while (const auto ping = uplink_.poll_ping(now)) {
+  if (uplink_.estimator().probe_due(now)) start(now);
+  while (const auto ping = uplink_.estimator().poll_ping(now)) {
     const Neighbor* to = neighbors_.find(ping->to);
     if (to == nullptr) continue;
-    uplink_.note_ping_sent(neighbors_.next_counter(*to));
+    uplink_.estimator().note_ping_sent(neighbors_.next_counter(*to));
     return send(now, *to, {.ping = ping->id}, buffer);
   }
   return std::nullopt;
 }
 
 std::optional<Transmit> Prober::poll_padding(Instant now, ByteSpan buffer) {
-  if (!uplink_.wants_load() || !uplink_.may_send(now)) return std::nullopt;
+  if (!uplink_.estimator().wants_load() || !uplink_.may_send(now)) return std::nullopt;
   for (std::size_t tried = 0; tried < sinks_.size(); ++tried) {
     const Neighbor* to = neighbors_.find(sinks_[padded_++ % sinks_.size()]);
     if (to == nullptr || !takes_padding(now, neighbors_.seats(), *to)) continue;
     return send(now, *to, {}, buffer);
   }
-  uplink_.abandon_probe(now);
+  uplink_.estimator().abandon_probe(now);
   return std::nullopt;
 }
 
@@ -52,7 +52,8 @@ void Prober::start(Instant now) {
     if (!takes_padding(now, neighbors_.seats(), *neighbor) && witnesses.size() < witnesses.capacity())
       witnesses.push_back(neighbor->id);
   }
-  uplink_.start_probe(now, {witnesses.data(), witnesses.size()}, {static_cast<int>(sinks_.size()), jitter});
+  uplink_.estimator().start_probe(now, {witnesses.data(), witnesses.size()},
+                                  {static_cast<int>(sinks_.size()), jitter});
 }
 
 Transmit Prober::send(Instant now, const Neighbor& to, wire::Probe probe, ByteSpan buffer) {

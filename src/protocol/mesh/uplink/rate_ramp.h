@@ -5,10 +5,10 @@
 
 namespace mixcast {
 
-// What a browser believes of its uplink. It cannot probe as a native viewer does: SCTP's windows swallow a
-// burst, so that a probe finds no queue at any pace. Nor need it yield to other programs, since SCTP does
-// that. So it learns from the stream's own bursts. If a datagram waited `queue` in the modem, then for every
-// span that ended with it
+// What a host with a windowed transport believes of its uplink. It cannot probe as others do: windows swallow
+// a burst, so that a probe finds no queue at any pace. Nor need it yield to other programs, since the
+// transport does that. So it learns from the stream's own bursts. If a datagram waited `queue` in the modem,
+// then for every span that ended with it
 //
 //   the line's rate >= the bytes sent in the span / (the span + queue)
 //
@@ -20,7 +20,7 @@ namespace mixcast {
 //   a long queue stands:    the line has shrunk, so older proof no longer counts
 //
 // One late echo while there was little to send lowers nothing: it shows what was asked, not what the line
-// carries. A rate that is too low to win receivers would never be tested, so an idle browser pads at that
+// carries. A rate that is too low to win receivers would never be tested, so an idle host pads at that
 // rate for a moment.
 class RateRamp {
  public:
@@ -47,7 +47,7 @@ class RateRamp {
   Rate proven_;
   Rate probed_at_;
   std::int64_t waiting_ = 0;
-  SendHistory handed_;  // To SCTP.
+  SendHistory handed_;  // To the transport.
   SendHistory left_;    // Out of it. These are known only once a channel has run empty, and so come in lumps.
   Duration last_queue_{};
   Instant limited_ = kLongAgo;  // When a burst last met a queue.
