@@ -88,6 +88,7 @@ void Cutter::note_picture(const AccessUnit& picture) {
   Held& first = held_[picture.pes_packet() - held_.front().index];
   first.dts = first.dts.value_or(picture.dts);
   first.keyframe |= picture.keyframe;
+  first.jumps |= picture.jumps;
 }
 
 void Cutter::release_held(PacketIndex end) {
@@ -97,7 +98,7 @@ void Cutter::release_held(PacketIndex end) {
     held_since_ = last_input_;
     // A packet that only carries the clock or the flag may come between the tables and their keyframe.
     if (held.is_video && !packet.payload().empty()) {
-      add_video(held);
+      if (!is_undecodable(held)) add_video(held);
     } else if (packet.pid() == kPatPid || !tables_.media.empty() ||
                (held.is_video && packet.random_access())) {
       add_tables(held.born, packet);
@@ -105,6 +106,19 @@ void Cutter::release_held(PacketIndex end) {
       append(held.born, packet.bytes());
     }
   }
+}
+
+// A decoder would take the last encoder's pictures for its references. But a stream that goes on has only a
+// gap, which a partner's input may fill.
+bool Cutter::is_undecodable(const Held& video) {
+  if (!openings_) return false;
+  Opening& opening = (*openings_)[TsPacket{video.bytes}.pid()];
+  if (opening != Opening::kOver && video.dts) {
+    const bool goes_on = opening == Opening::kAwaited && !video.jumps;
+    opening = video.keyframe || goes_on ? Opening::kOver : Opening::kMidway;
+    undecodable_pictures_ += static_cast<int>(opening == Opening::kMidway);
+  }
+  return opening != Opening::kOver;
 }
 
 void Cutter::add_video(const Held& packet) {

@@ -3,6 +3,7 @@
 #include <deque>
 #include <optional>
 #include <set>
+#include <utility>
 
 #include "base/segment.h"
 #include "media/lead_in.h"
@@ -25,7 +26,12 @@ class Cutter {
   void expect_more(Instant now) { tables_since_ = held_since_ = now; }
   // Call it only after handing over all the input there is, or after expect_more().
   void handle_wakeup(Instant now);
+  // Cuts all that it has. More may follow.
   void handle_end();
+  // What follows is another encoder's. Its video is left out up to a keyframe, unless the timestamps go on.
+  void begin_stream() {
+    if (saw_keyframe_) openings_.emplace();
+  }
 
   [[nodiscard]] std::optional<Cut> poll_cut();
   [[nodiscard]] Instant next_wakeup() const;
@@ -35,8 +41,11 @@ class Cutter {
   // Both are for when it has seen a keyframe.
   [[nodiscard]] std::vector<Cut> take_early_sound() { return lead_in_.take_early_sound(); }
   [[nodiscard]] const LeadIn::Loss& left_out() const { return lead_in_.loss(); }
+  // How many pictures of later encoders it has left out since the last call.
+  [[nodiscard]] int take_undecodable() { return std::exchange(undecodable_pictures_, 0); }
 
  private:
+  enum class Opening : std::uint8_t { kAwaited, kMidway, kOver };
   // A packet, and what has become known of it.
   struct Held {
     PacketIndex index = 0;
@@ -45,11 +54,13 @@ class Cutter {
     bool is_video = false;
     std::optional<std::int64_t> dts;  // If it begins the PES packet in which a picture begins.
     bool keyframe = false;
+    bool jumps = false;
   };
 
   [[nodiscard]] bool follows(int pid) const;
   void note_picture(const AccessUnit& picture);
   void release_held(PacketIndex end);
+  [[nodiscard]] bool is_undecodable(const Held& video);
   void add_video(const Held& packet);
   void add_tables(Instant born, const TsPacket& packet);
   void begin_keyframe();
@@ -62,7 +73,9 @@ class Cutter {
 
   StreamReader reader_;
   LeadIn lead_in_;
-  std::set<int> video_pids_;  // Each program's first.
+  std::set<int> video_pids_;                        // Each program's first.
+  std::optional<std::map<int, Opening>> openings_;  // Of the latest encoder's video, by PID.
+  int undecodable_pictures_ = 0;
   // From the start of a picture that may yet prove a keyframe. Its first slice tells, a few packets on.
   std::deque<Held> held_;
   Instant held_since_;

@@ -35,6 +35,8 @@ class InputDater {
   void set_line_clear(std::optional<bool> clear) { line_clear_ = clear; }
   // Whether the source is paused, or has only just been. Input may then wait in it, though none is found.
   void set_source_waking(bool waking) { source_is_waking_ = waking; }
+  // Another encoder has connected. Nothing that follows is older, whatever had piled up before.
+  void note_connection(Instant at);
   // The birth of the next packet, which is never later than `read`.
   Instant date(Instant read, const TsPacket& packet);
 
@@ -111,6 +113,7 @@ class InputDater {
   std::optional<Trial> trial_;  // While the source is behind.
   bool runs_slow_ = false;      // By such a trial, until it keeps pace.
   Instant last_look_;
+  Instant connected_ = kLongAgo;
   Instant last_found_ = kLongAgo;
   Instant last_frame_ = kLongAgo;  // Its birth.
   Instant last_frame_read_ = kLongAgo;

@@ -38,6 +38,7 @@ std::vector<std::string> InputPlan::to_words() const {
     words.insert(words.end(), {"transcode", fmt::format("{}:{}", height, kbps)});
   for (const std::string& code : languages) words.insert(words.end(), {"language", code});
   for (const std::string& name : rung_names) words.insert(words.end(), {"rung", name});
+  if (marks_connections) words.emplace_back("marks");
   if (!log_folder.empty()) words.insert(words.end(), {"log", log_folder});
   return words;
 }
@@ -55,6 +56,7 @@ Result<InputPlan> InputPlan::take_from(std::vector<std::string>& words) {
     plan.languages.push_back(words[1]);
   for (; words.size() >= 2 && words[0] == "rung"; words.erase(words.begin(), words.begin() + 2))
     plan.rung_names.push_back(words[1]);
+  for (; !words.empty() && words[0] == "marks"; words.erase(words.begin())) plan.marks_connections = true;
   for (; words.size() >= 2 && words[0] == "log"; words.erase(words.begin(), words.begin() + 2))
     plan.log_folder = words[1];
   return plan;

@@ -44,6 +44,11 @@ bool is_only_sound(const ProgramTables& program) {
   return !program.streams().empty() && std::ranges::all_of(program.streams(), is_sound);
 }
 
+bool are_marks(ByteView bytes) {
+  const auto is_mark = [](const TsPacket& packet) { return ConnectionMark::parse(packet).has_value(); };
+  return bytes.size() % kTsPacketBytes == 0 && std::ranges::all_of(ts_packets(bytes), is_mark);
+}
+
 }  // namespace
 
 Ingest::Ingest(Instant now, int fd, std::function<void(Cut&)> on_cut, std::function<bool()> writer_is_paused)
@@ -187,6 +192,9 @@ void Ingest::begin() {
 void Ingest::collect_cuts() {
   if (cutter_.saw_keyframe() && !std::exchange(has_begun_, true)) begin();
   while (auto cut = cutter_.poll_cut()) {
+    if (const int count = cut->keyframe ? cutter_.take_undecodable() : 0)
+      warnings_.push_back(
+          fmt::format("left out {} pictures that came before the encoder's first keyframe", count));
     cut->source = std::exchange(next_source_, next_source_.plus(cut->size));
     if (on_cut_) on_cut_(*cut);
     if (!holds_cuts_) continue;
@@ -252,8 +260,11 @@ Result<> Ingest::read(Instant now) {
   }
   if (count == 0) return end(now);
 
-  empty_ = false;
-  if (now - std::exchange(last_read_, now) > kLongestWaitForKeyframe) flows_since_ = now;
+  const ByteView bytes = ByteView{buffer_}.first(count);
+  if (!are_marks(bytes)) {
+    empty_ = false;
+    if (now - std::exchange(last_read_, now) > kLongestWaitForKeyframe) flows_since_ = now;
+  }
   last_progress_ = now;
   if (read_since_end_) *read_since_end_ += count;
   if (count == std::ssize(buffer_)) last_full_read_ = now;
@@ -261,13 +272,14 @@ Result<> Ingest::read(Instant now) {
     caught_up_at_ = now + 1ms;
     catching_up_ = is_behind(now);
   }
-  framer_.feed(now, ByteView{buffer_}.first(count));
+  framer_.feed(now, bytes);
   while (const auto framed = framer_.poll_packet()) take(now, framed->born, framed->packet);
   if (!framer_.lost()) return {};
   return end(now).and_then([]() -> Result<> { return fail("{}", kNotTs); });
 }
 
 void Ingest::take(Instant now, Instant read, const TsPacket& packet) {
+  if (const auto mark = ConnectionMark::parse(packet)) return take_mark(now, *mark);
   if (continuity_.follows_gap(packet)) gap_ = true;
   const Instant dated = dater_.date(read, packet);
   if (dater_.in_doubt()) {
@@ -276,6 +288,18 @@ void Ingest::take(Instant now, Instant read, const TsPacket& packet) {
   }
   release_doubted(now);
   cutter_.handle_packet(now, dated, packet);
+}
+
+void Ingest::take_mark(Instant now, ConnectionMark mark) {
+  release_doubted(now);
+  cutter_.handle_end();
+  collect_cuts();
+  if (mark.begins_stream()) {
+    dater_.note_connection(mark.at);
+    cutter_.begin_stream();
+  }
+  mark.place = next_source_;
+  if (on_mark_) on_mark_(mark);
 }
 
 void Ingest::release_doubted(Instant now) {

@@ -5,6 +5,7 @@
 #include <deque>
 #include <functional>
 
+#include "media/connection.h"
 #include "media/continuity.h"
 #include "media/cutter.h"
 #include "media/input_dater.h"
@@ -24,6 +25,8 @@ class Ingest {
 
   // It gets the sound from before the first keyframe, which begins the take but is never published.
   void keep_early_sound(std::function<void(const Cut&)> keep) { on_early_sound_ = std::move(keep); }
+  // It hears when an encoder comes or goes, after the cuts that precede that and before those that follow.
+  void keep_marks(std::function<void(const ConnectionMark&)> keep) { on_mark_ = std::move(keep); }
   // After every sleep, with whether interest() was ready. It fails, and ends, on input that is not MPEG-TS
   // or cannot be read.
   Result<> advance(Instant now, bool readable);
@@ -76,6 +79,7 @@ class Ingest {
   void finish(Instant now);
   Result<> read(Instant now);
   void take(Instant now, Instant read, const TsPacket& packet);
+  void take_mark(Instant now, ConnectionMark mark);
   void release_doubted(Instant now);
   Result<> end(Instant now);
   void begin();
@@ -87,6 +91,7 @@ class Ingest {
   int fd_;
   std::function<void(Cut&)> on_cut_;
   std::function<void(const Cut&)> on_early_sound_;
+  std::function<void(const ConnectionMark&)> on_mark_;
   std::function<bool()> writer_is_paused_;
   Instant last_awake_;
   Instant awake_by_ = kLongAgo;

@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "origin/ingest/stage.h"
 #include "platform/os/backlog.h"
 #include "platform/os/pipe.h"
 #include "tests/support/known_issue.h"
@@ -41,9 +42,7 @@ TEST(Spool, TheOriginIsToldOfABacklogUntilItsLastByteIsInThePipe) {
   bool announced_after = true;
   {
     const Diverted origin{STDOUT_FILENO};
-    Stage stage;
-    const auto turn = stage.claim("an encoder", [] {});
-    std::optional<Spool> spool{*turn};
+    std::optional<Spool> spool{InputPlan{}};
     spool->write(video);
     for (std::size_t left = video.size(); left > 0; left -= origin.read(4096).size()) {
       if (!backlog_is_announced(origin.fd())) unannounced += left - unread_bytes(origin.fd());
@@ -61,11 +60,9 @@ TEST(Spool, ItHasRoomHoweverLongTheOriginIsHeldUp) {
   std::string news;
   {
     Diverted origin{STDOUT_FILENO};
-    Stage stage;
-    const auto turn = stage.claim("an encoder", [] {});
     const Diverted log{STDERR_FILENO};
     std::atomic<bool> over = false;
-    Spool spool{*turn};
+    Spool spool{{}};
     const std::jthread encoder{[&] {
       for (std::size_t sent = 0; sent < kMostBacklogBytes && !over; sent += video.size()) spool.write(video);
       tell("all was taken");

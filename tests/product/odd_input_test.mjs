@@ -1,7 +1,7 @@
 // Inputs that are unusual or fail. mixcast-ingest runs alone.
 import assert from "node:assert/strict";
 import { createSocket } from "node:dgram";
-import { openSync, readFileSync, writeFileSync } from "node:fs";
+import { openSync, readdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 
@@ -21,6 +21,40 @@ test("a packet that a silence splits between two datagrams is kept, and junk is 
     for (const datagram of [stream.slice(300), "x".repeat(500) + stream]) socket.send(datagram, 9000, show.origin);
     await ingest.says(/left out 500 bytes/);
     await until("all has come", () => ingest.out === stream + stream);
+  }));
+
+function udpSender(show) {
+  const socket = createSocket("udp4");
+  show.atEnd(() => socket.close());
+  return (bytes) => new Promise((sent) => socket.send(bytes, 9000, show.origin, sent));
+}
+
+test("a UDP encoder that restarts at once from another port loses nothing", () =>
+  Show.of(async (show) => {
+    const ingest = show.run(INGEST, ["udp", `${show.origin}:9000`]);
+    await ingest.says(/ready/);
+    const [first, second] = ["a", "b"].map((letter) => "G".padEnd(188, letter).repeat(7));
+    await udpSender(show)(first);
+    await until("the first is on air", () => ingest.out === first);
+    await udpSender(show)(second);
+    await until("all has come", () => ingest.out === first + second, 10);
+  }));
+
+test("the transcoder outlasts a stall of a UDP sender", () =>
+  Show.of(async (show) => {
+    await show.makeClip("clip.ts", 1, 30, "-b:v 100k");
+    const ingest = show.run(INGEST, ["transcode", "80:100", "udp", `${show.origin}:9000`]);
+    await ingest.says(/ready/);
+    const tasks = `/proc/${ingest.child.pid}/task`;
+    const children = () => readdirSync(tasks).map((task) => readFileSync(`${tasks}/${task}/children`, "utf8")).join("");
+    const clip = readFileSync(join(show.folder, "clip.ts"));
+    const send = udpSender(show);
+    await send(clip.subarray(0, 100 * 188));
+    const transcoder = await until("FFmpeg runs", children);
+    await ingest.says(/has stopped/);
+    await send(clip.subarray(100 * 188, 120 * 188));
+    await ingest.says(/has stopped[^]*has stopped/);
+    assert.equal(children(), transcoder);
   }));
 
 test("a read error in a file is not its end", () =>

@@ -45,6 +45,7 @@ Result<Intake> Intake::start(const std::vector<Source>& sources, InputPlan plan,
     intake.video_.reading = Fd{dup(STDIN_FILENO)};
     return intake;
   }
+  plan.marks_connections = true;
   if (sources.front().is_on_network()) intake.controls_ = &controls;
   intake.opened_ = host_now();
   intake.plays_file_ = sources.front().kind == "file";

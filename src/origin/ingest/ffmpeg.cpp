@@ -33,16 +33,18 @@ std::string clock_filter() {
 
 Result<> pass_on(int input, const std::string& who, Stage& stage) {
   fcntl(input, F_SETPIPE_SZ, kPipeBytes);
-  const auto turn = stage.claim(who, [] {});
+  const auto turn = stage.claim_since(who, std::nullopt);
   Bytes buffer(kPipeBytes);
   for (pollfd readable{input, POLLIN};;) {
     poll(&readable, 1, -1);
     const ssize_t count = read(input, buffer.data(), buffer.size());
-    if (count == 0) return {};
+    if (count == 0) break;
     if (count < 0 && errno != EINTR && errno != EAGAIN) return fail_errno("cannot read the input");
-    if (count > 0) turn->write(ByteView{buffer}.first(count));
+    if (count > 0) turn->write_patiently(ByteView{buffer}.first(count));
     turn->expect_more(unread_bytes(input) > 0);
   }
+  turn->note_goodbye();
+  return {};
 }
 
 void tell_ready() { tell("ready: playing the input"); }

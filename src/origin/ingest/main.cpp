@@ -14,7 +14,7 @@ namespace {
 
 constexpr std::string_view kUsage =
     "usage: mixcast-ingest [program N]... [transcode HEIGHT:KBPS]... [language CODE]... [rung NAME]... "
-    "[log FOLDER] {test | stdin | file PATH | "
+    "[marks] [log FOLDER] {test | stdin | file PATH | "
     "{rtmp|rtmps|srt|srt-caller|udp|whip|whips} IP:PORT ...}";
 
 std::string setting(const char* name) {

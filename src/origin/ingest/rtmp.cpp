@@ -70,6 +70,7 @@ Result<> publish(RtmpSession& session, const std::string& who, Stage::Turn& turn
   turn.write(remuxer.finish());
   tell_of_malformed();
   if (!outcome) tell_refusal(who, outcome.error());
+  if (outcome && !session.breakage()) turn.note_goodbye();
   if (const auto& why = session.breakage()) {
     tell(fmt::format("lost {} ({}), and with it what it had not yet delivered", who, *why));
     if (session.has_slipped()) return fail("{}", *why);

@@ -1,7 +1,8 @@
 #include "origin/ingest/spool.h"
 
+#include "origin/ingest/stage.h"
+#include "origin/ingest/transcoder.h"
 #include "platform/os/backlog.h"
-#include "platform/os/system.h"
 
 namespace mixcast::ingest {
 namespace {
@@ -13,50 +14,100 @@ constexpr Duration kEncoderHasStopped = 100ms;
 
 }  // namespace
 
+Spool::Spool(InputPlan plan) : plan_(std::move(plan)) {}
+
 Spool::~Spool() {
   const std::lock_guard lock{mutex_};
   closed_ = true;
   changed_.notify_all();
 }
 
-void Spool::write(ByteView bytes, Instant due) {
-  std::unique_lock lock{mutex_};
-  if (waiting_bytes_ >= kMaxWaitingBytes)
+void Spool::write(Bytes packets, Instant due) {
+  if (packets.empty()) return;
+  if (std::unique_lock lock{mutex_}; waiting_bytes_ >= kMaxWaitingBytes) {
     tell("lost the room for more input: the origin has not read for minutes");
-  changed_.wait(lock, [&] { return waiting_bytes_ < kMaxWaitingBytes; });
-  waiting_.push_back({due, {bytes.begin(), bytes.end()}});
-  waiting_bytes_ += bytes.size();
+    changed_.wait(lock, [&] { return waiting_bytes_ < kMaxWaitingBytes; });
+  }
+  add({due, std::move(packets)});
+}
+
+void Spool::mark(const ConnectionMark& mark, bool ends_stream) {
+  {
+    const std::lock_guard lock{mutex_};
+    for (Piece& each : waiting_) each.due = kLongAgo;
+  }
+  add({kLongAgo, plan_.marks_connections ? mark.packet() : Bytes{}, ends_stream});
+}
+
+void Spool::add(Piece piece) {
+  const std::lock_guard lock{mutex_};
+  waiting_bytes_ += piece.bytes.size();
+  waiting_.push_back(std::move(piece));
   last_write_ = host_now();
-  if (waiting_.front().due <= last_write_) turn_.expect_more(true);
+  if (waiting_.front().due <= last_write_) expect_more(Place::kSpool, true);
   changed_.notify_all();
 }
 
-void Spool::run() {
-  for (Bytes bytes = await_due(); !bytes.empty(); bytes = await_due()) turn_.write(bytes);
+void Spool::await_origin() {
+  std::unique_lock lock{mutex_};
+  changed_.wait(lock, [&] { return waiting_bytes_ < kBacklogBytes; });
 }
 
-Bytes Spool::await_due() {
-  // More at once, and the pipe would stand empty while all is checked. A stop has no time for that.
+void Spool::expect_more(Place place, bool waits) {
+  const std::lock_guard lock{places_mutex_};
+  const bool was_empty = places_.empty();
+  waits ? void(places_.insert(place)) : void(places_.erase(place));
+  if (places_.empty() != was_empty) announce_backlog(STDOUT_FILENO, was_empty);
+}
+
+void Spool::run() {
+  while (const auto piece = await_due()) {
+    if (piece->ends_stream) transcoder_.reset();
+    if (plan_.renditions.empty() || piece->ends_stream)
+      write_all(STDOUT_FILENO, piece->bytes);
+    else
+      transcode(piece->bytes);
+  }
+  transcoder_.reset();
+}
+
+void Spool::transcode(ByteView packets) {
+  if (!transcoder_) {
+    transcoder_ = std::make_unique<Transcoder>(plan_, [this](ByteView ladder, bool more_wait) {
+      expect_more(Place::kTranscoder,
+                  more_wait || unread_bytes(STDOUT_FILENO) + ladder.size() >= kBacklogBytes);
+      write_all(STDOUT_FILENO, ladder);
+      expect_more(Place::kTranscoder, more_wait);
+    });
+  }
+  transcoder_->write(packets);
+}
+
+std::optional<Spool::Piece> Spool::await_due() {
+  // More at once, and the pipe would stand empty while all is gathered. A stop has no time for that.
   constexpr std::size_t kSlice = 64 << 10;
   std::unique_lock lock{mutex_};
-  for (Bytes bytes;;) {
+  const auto is_due = [&] { return !waiting_.empty() && (closed_ || waiting_.front().due <= host_now()); };
+  while (!is_due()) {
     const Instant now = host_now();
-    for (; !waiting_.empty() && bytes.size() < kSlice && (closed_ || waiting_.front().due <= now);
-         waiting_.pop_front())
-      bytes.insert(bytes.end(), waiting_.front().bytes.begin(), waiting_.front().bytes.end());
     const Instant stopped = last_write_ + kEncoderHasStopped;
-    turn_.expect_more(!bytes.empty() || (!waiting_.empty() && now >= stopped));
-    if (!bytes.empty() || closed_) {
-      waiting_bytes_ -= bytes.size();
-      changed_.notify_all();
-      return bytes;
-    }
+    expect_more(Place::kSpool, !waiting_.empty() && now >= stopped);
+    if (closed_) return std::nullopt;
     if (waiting_.empty()) {
       changed_.wait(lock);
     } else {
       changed_.wait_for(lock, std::min(waiting_.front().due, now < stopped ? stopped : kNever) - now);
     }
   }
+  expect_more(Place::kSpool, true);
+  Piece slice = std::move(waiting_.front());
+  waiting_.pop_front();
+  for (; is_due() && slice.bytes.size() < kSlice && !slice.ends_stream && !waiting_.front().ends_stream;
+       waiting_.pop_front())
+    slice.bytes.insert(slice.bytes.end(), waiting_.front().bytes.begin(), waiting_.front().bytes.end());
+  waiting_bytes_ -= slice.bytes.size();
+  changed_.notify_all();
+  return slice;
 }
 
 }  // namespace mixcast::ingest

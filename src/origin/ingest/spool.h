@@ -1,40 +1,63 @@
 #pragma once
 
+#include <condition_variable>
 #include <deque>
+#include <mutex>
+#include <set>
 #include <thread>
 
-#include "origin/ingest/stage.h"
+#include "media/connection.h"
+#include "media/input_plan.h"
 
 namespace mixcast::ingest {
 
-// Writes to a turn on a thread of its own, so that reading can go on while the origin is held up.
+class Transcoder;
+
+// The one way from the encoders to our stdout, through the transcoder if the plan has one. It writes on a
+// thread of its own, so that reading goes on while the origin is held up.
 class Spool {
  public:
-  explicit Spool(Stage::Turn& turn) : turn_(turn) {}
+  // Where more input can wait that an End must not overtake.
+  enum class Place : std::uint8_t { kSocket, kConverter, kSpool, kTranscoder };
+
+  explicit Spool(InputPlan plan);
+  Spool(const Spool&) = delete;
   // Writes all that is left at once, and waits for that.
   ~Spool();
 
-  // The bytes are passed on in order, and not before `due`. It waits, and says so, only if it holds many
-  // minutes of video.
-  void write(ByteView bytes, Instant due = kLongAgo);
+  // Whole TS packets, which are passed on in order, and not before `due`. It waits, and says so, only if it
+  // holds many minutes of video.
+  void write(Bytes packets, Instant due = kLongAgo);
+  // All that precedes it is due at once. The transcoder begins anew with each stream.
+  void mark(const ConnectionMark& mark, bool ends_stream);
+  // For a source that loses nothing by waiting.
+  void await_origin();
+  // The origin is told while any place has some.
+  void expect_more(Place place, bool waits);
 
  private:
   struct Piece {
     Instant due;
     Bytes bytes;
+    bool ends_stream = false;  // The transcoder must finish first.
   };
 
+  void add(Piece piece);
   void run();
-  // Empty only at the end.
-  Bytes await_due();
+  // Nothing only at the end.
+  std::optional<Piece> await_due();
+  void transcode(ByteView packets);
 
-  Stage::Turn& turn_;
-  std::mutex mutex_;
+  const InputPlan plan_;
+  std::mutex places_mutex_;
+  std::set<Place> places_;
+  std::mutex mutex_;  // For the next five.
   std::condition_variable changed_;
   std::deque<Piece> waiting_;
   std::size_t waiting_bytes_ = 0;
   Instant last_write_;
   bool closed_ = false;
+  std::unique_ptr<Transcoder> transcoder_;
   std::jthread writer_{&Spool::run, this};
 };
 

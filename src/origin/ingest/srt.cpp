@@ -12,7 +12,6 @@
 #include "origin/ingest/listeners.h"
 #include "origin/ingest/rtp_payload.h"
 #include "origin/ingest/socket.h"
-#include "origin/ingest/spool.h"
 #include "origin/ingest/srt_hole_judge.h"
 #include "origin/ingest/srt_tap.h"
 #include "platform/os/backlog.h"
@@ -123,10 +122,9 @@ std::optional<std::string_view> flaw_of(SRTSOCKET socket) {
 // their packets' numbers: gosrt gives all messages one number, and a packet that FEC has rebuilt has none.
 class Reorderer {
  public:
-  Reorderer(SRTSOCKET socket, const std::string& who, Stage::Turn& turn, Spool& spool)
+  Reorderer(SRTSOCKET socket, const std::string& who, Stage::Turn& turn)
       : who_(who),
         turn_(turn),
-        spool_(spool),
         clock_(std::max<Duration>(option_of(socket, SRTO_RCVLATENCY) * 1ms, kLeastLatency)),
         first_packet_(option_of(socket, SRTO_ISN)) {}
 
@@ -169,7 +167,7 @@ class Reorderer {
       const Instant due = clock_.due(host_now(), message.timestamp_us);
       if (clock_.is_late() != was_late) announce_lateness(STDOUT_FILENO, !was_late);
       turn_.note_line(clock_.is_prompt());
-      spool_.write(without_rtp_header(message.bytes), due);
+      turn_.write(without_rtp_header(message.bytes), due);
     }
   }
   void skip_hole() {
@@ -180,7 +178,6 @@ class Reorderer {
 
   const std::string& who_;
   Stage::Turn& turn_;
-  Spool& spool_;
   JitterClock clock_;
   const int first_packet_;
   std::map<std::int64_t, Message> waiting_;
@@ -230,9 +227,7 @@ class Receiver {
 };
 
 void pass_on(SRTSOCKET socket, const Address& encoder, const std::string& who, Stage::Turn& turn) {
-  // libsrt throws away what we leave unread after a close, and never goes on once its buffer has filled.
-  Spool spool{turn};
-  Reorderer reorderer{socket, who, turn, spool};
+  Reorderer reorderer{socket, who, turn};
   const SrtTap tap{encoder, socket, static_cast<std::uint32_t>(option_of(socket, SRTO_ISN)),
                    option_of(socket, SRTO_SNDDROPDELAY) >= 0};
   Receiver receiver{socket, reorderer};
@@ -244,11 +239,14 @@ void pass_on(SRTSOCKET socket, const Address& encoder, const std::string& who, S
     if (receiver.receive(kAskingInterval)) answered = host_now();
   }
   reorderer.finish();
-  if (const int held = option_of(socket, SRTO_RCVDATA))
+  const int held = option_of(socket, SRTO_RCVDATA);
+  if (held > 0)
     tell(fmt::format("lost the last {} packet(s) of {}: the first of them never came", held, who));
   // Neither libsrt nor an encoder's goodbye says how much was sent. Only the silence before the end tells.
   if (host_now() - heard >= kYieldAfterSilence)
     tell(fmt::format("lost {} (it fell silent), and with it what it had not yet delivered", who));
+  else if (held == 0)
+    turn.note_goodbye();
 }
 
 void serve(SRTSOCKET socket, SocketAddress from, Stage& stage, const std::optional<std::string>& key) {

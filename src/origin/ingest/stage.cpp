@@ -3,14 +3,11 @@
 #include <sodium.h>
 
 #include "origin/ingest/admission.h"
-#include "origin/ingest/transcoder.h"
 #include "platform/os/backlog.h"
-#include "platform/os/pipe.h"
 
 namespace mixcast::ingest {
 namespace {
 
-constexpr std::string_view kTaken = "another encoder is already publishing";
 constexpr Duration kTimeToWake = 200ms;
 
 }  // namespace
@@ -27,70 +24,53 @@ Stage::Turn::Turn(Stage& stage, std::string who, std::function<void()> hang_up)
       began_(host_now()),
       who_(std::move(who)),
       hang_up_(std::move(hang_up)),
-      heard_(host_now()),
-      stream_{.chooser = ProgramChooser{stage.plan_.programs}} {
+      heard_(host_now()) {
   tell(fmt::format("{} is publishing", who_));
 }
 
 Stage::Turn::~Turn() {
-  heard_ = host_now() - kFalteringAfterSilence;  // So the next encoder waits while the transcoder finishes.
-  junk_bytes_ += take_stream().framer.held_bytes();
-  expect_more(false);
-  announce(converter_waits_, false);
+  Stream& stream = stage_.stream_;
+  heard_ = host_now() - kFalteringAfterSilence;  // So the next encoder waits.
+  junk_bytes_ += stream.framer.held_bytes();
+  stage_.spool_.write(stream.aligner.pass(stream.repeater.flush()));
+  stage_.spool_.write(stream.aligner.flush());
   announce_clear_line(STDOUT_FILENO, std::nullopt);
   tell_of_junk();
   const std::lock_guard lock{stage_.mutex_};
+  using enum ConnectionMark::Kind;
+  stage_.spool_.mark({said_goodbye_ && !was_dropped_ ? kSaidGoodbye : kLost, host_now()},
+                     stream.sender.empty());
+  expect_more(false);
+  stage_.spool_.expect_more(Spool::Place::kConverter, false);
   tell(fmt::format("{} has stopped publishing", who_));
   stage_.turn_ = nullptr;
   stage_.freed_.notify_all();
 }
 
-void Stage::Turn::write(ByteView bytes) {
+void Stage::Turn::write(ByteView bytes, Instant due) {
   heard_ = kNever;
+  Stream& stream = stage_.stream_;
   Bytes whole;
-  const std::uint64_t junk_before = stream_.framer.junk_bytes();
-  stream_.framer.feed({}, bytes);
-  while (const auto framed = stream_.framer.poll_packet())
-    whole.insert(whole.end(), framed->packet.bytes().begin(), framed->packet.bytes().end());
-  junk_bytes_ += stream_.framer.junk_bytes() - junk_before;
-  const bool had_added = stream_.repeater.has_added();
-  const Bytes packets = stream_.aligner.pass(stream_.repeater.pass(stream_.chooser.pass(std::move(whole))));
-  if (const auto complaint = stream_.chooser.poll_complaint()) tell(*complaint);
-  if (stream_.repeater.has_added() && !had_added)
+  const std::uint64_t junk_before = stream.framer.junk_bytes();
+  stream.framer.feed({}, bytes);
+  while (const auto framed = stream.framer.poll_packet()) {
+    if (!ConnectionMark::parse(framed->packet))  // Those are ours to make.
+      whole.insert(whole.end(), framed->packet.bytes().begin(), framed->packet.bytes().end());
+  }
+  junk_bytes_ += stream.framer.junk_bytes() - junk_before;
+  const bool had_added = stream.repeater.has_added();
+  stage_.spool_.write(stream.aligner.pass(stream.repeater.pass(stream.chooser.pass(std::move(whole)))), due);
+  if (const auto complaint = stream.chooser.poll_complaint()) tell(*complaint);
+  if (stream.repeater.has_added() && !had_added)
     tell(fmt::format("the keyframes of {} lack their parameter sets (SPS and PPS), so mixcast adds them",
                      who_));
-  if (unread_bytes(STDOUT_FILENO) + packets.size() >= kBacklogBytes) expect_more(true);
-  pass_on(packets);
   heard_ = host_now();
   if (heard_.load() >= next_junk_report_) tell_of_junk();
 }
 
-void Stage::Turn::pass_on(ByteView packets) {
-  if (packets.empty()) return;
-  if (stage_.plan_.renditions.empty()) return void(write_all(STDOUT_FILENO, packets));
-  if (!transcoder_) {
-    transcoder_ = std::make_unique<Transcoder>(stage_.plan_, [this](ByteView ladder, bool more_wait) {
-      announce(transcoder_waits_, more_wait || unread_bytes(STDOUT_FILENO) + ladder.size() >= kBacklogBytes);
-      write_all(STDOUT_FILENO, ladder);
-      announce(transcoder_waits_, more_wait);
-    });
-  }
-  transcoder_->write(packets);
-}
-
-Stage::Stream Stage::Turn::take_stream() {
-  pass_on(stream_.aligner.pass(stream_.repeater.flush()));
-  pass_on(stream_.aligner.flush());
-  transcoder_.reset();
-  return std::exchange(stream_, {});
-}
-
-void Stage::Turn::expect_more(bool waits) { announce(input_waits_, waits); }
-
-void Stage::Turn::announce(bool& part_waits, bool waits) {
-  const std::lock_guard lock{backlog_mutex_};
-  if (std::exchange(part_waits, waits) != waits)
-    announce_backlog(STDOUT_FILENO, input_waits_ || transcoder_waits_ || converter_waits_);
+void Stage::Turn::write_patiently(ByteView bytes) {
+  stage_.spool_.await_origin();
+  write(bytes);
 }
 
 void Stage::Turn::note_line(bool seems_empty) {
@@ -112,23 +92,21 @@ Duration Stage::Turn::silence() const {
 
 void Stage::wait_while_faltering() {
   std::unique_lock lock{mutex_};
-  while (turn_ != nullptr && turn_->silence() >= kFalteringAfterSilence && !turn_->silent())
-    freed_.wait_for(lock, 20ms);
+  while (turn_ != nullptr && turn_->falters() && !turn_->silent()) freed_.wait_for(lock, 20ms);
+}
+
+bool Stage::make_way(const std::string& who, std::unique_lock<std::mutex>& lock) {
+  // If it is we who were paused, the publisher's thread is about to find what has come meanwhile.
+  if (turn_ != nullptr && turn_->silent()) freed_.wait_for(lock, kTimeToWake);
+  if (turn_ != nullptr && turn_->silent()) hang_up(lock, 2s);
+  if (turn_ != nullptr) tell_refusal(who, kTaken);
+  return turn_ == nullptr;
 }
 
 std::unique_ptr<Stage::Turn> Stage::claim(const std::string& who, std::function<void()> hang_up,
                                           const std::optional<std::string>& key) {
   std::unique_lock lock{mutex_};
-  // If it is we who were paused, the publisher's thread is about to find what has come meanwhile.
-  if (turn_ != nullptr && turn_->silent()) freed_.wait_for(lock, kTimeToWake);
-  if (turn_ != nullptr && turn_->silent()) {
-    if (turn_->hang_up_) turn_->hang_up_();
-    freed_.wait_for(lock, 2s, [&] { return turn_ == nullptr; });
-  }
-  if (turn_ != nullptr) {
-    tell_refusal(who, kTaken);
-    return nullptr;
-  }
+  if (!make_way(who, lock)) return nullptr;
   if (key && key != key_) {
     tell_refusal(who, "the stream key has just changed");
     return nullptr;
@@ -139,12 +117,30 @@ std::unique_ptr<Stage::Turn> Stage::claim(const std::string& who, std::function<
     if (!admissions_.empty()) note_admission(admissions_, *key);
   }
   turn_ = turn.get();
+  stream_ = {.chooser = ProgramChooser{plan_.programs}};
+  spool_.mark({.at = turn->began_}, true);
   return turn;
+}
+
+std::unique_ptr<Stage::Turn> Stage::claim_since(const std::string& who, std::optional<Instant> since) {
+  std::unique_lock lock{mutex_};
+  if (!make_way(who, lock)) return nullptr;
+  auto turn = std::make_unique<Turn>(*this, who, nullptr);
+  turn_ = turn.get();
+  const bool resumes = stream_.sender == who;
+  if (!resumes) stream_ = {.chooser = ProgramChooser{plan_.programs}, .sender = since ? who : ""};
+  if (since) spool_.mark({.at = *since, .resumes = resumes}, !resumes);
+  return turn;
+}
+
+bool Stage::is_taken() {
+  const std::lock_guard lock{mutex_};
+  return turn_ != nullptr && !turn_->silent();
 }
 
 bool Stage::turns_away(const std::string& who) {
   const std::lock_guard lock{mutex_};
-  const bool taken = turn_ != nullptr && turn_->silence() < kFalteringAfterSilence;
+  const bool taken = turn_ != nullptr && !turn_->falters();
   if (taken) tell_refusal(who, kTaken);
   return taken;
 }
@@ -178,9 +174,10 @@ void Stage::set_key(std::string key, Instant old_held_at) {
   hang_up(lock);
 }
 
-void Stage::hang_up(std::unique_lock<std::mutex>& lock) {
-  turn_->hang_up_();
-  freed_.wait_for(lock, 1s, [this, id = turn_->id_] { return turn_ == nullptr || turn_->id_ != id; });
+void Stage::hang_up(std::unique_lock<std::mutex>& lock, Duration patience) {
+  turn_->was_dropped_ = true;
+  if (turn_->hang_up_) turn_->hang_up_();
+  freed_.wait_for(lock, patience, [this, id = turn_->id_] { return turn_ == nullptr || turn_->id_ != id; });
 }
 
 std::string Stage::key() {

@@ -17,10 +17,9 @@
 #include "origin/ingest/line_watch.h"
 #include "origin/ingest/parameter_set_repeater.h"
 #include "origin/ingest/program_chooser.h"
+#include "origin/ingest/spool.h"
 
 namespace mixcast::ingest {
-
-class Transcoder;
 
 // An encoder may be silent for seconds while its lookahead fills or its line stalls, so it is kept for long.
 // But one that reconnects must not be locked out by its own dead connection, so it is soon made to yield.
@@ -28,6 +27,7 @@ inline constexpr Duration kYieldAfterSilence = 2s;
 // One that has been silent for this long may well have hung, so another is kept waiting instead of refused.
 inline constexpr Duration kFalteringAfterSilence = 500ms;
 inline constexpr Duration kDropAfterSilence = 15s;
+inline constexpr std::string_view kTaken = "another encoder is already publishing";
 
 // One line on stderr, for the organizer.
 void tell(std::string_view line);
@@ -36,13 +36,6 @@ void tell_refusal(std::string_view who, std::string_view why);
 // Our stdout, which one publisher at a time may write MPEG-TS to. Shared between threads.
 class Stage {
  public:
-  struct Stream {
-    TsFramer framer{TsFramer::Medium::kNetwork};
-    ProgramChooser chooser{std::vector<int>{}};
-    ParameterSetRepeater repeater;
-    KeyframeAligner aligner;
-  };
-
   struct Publisher {
     std::string id;  // Of its turn. No other has it, in this process or a later one.
     std::string who;
@@ -56,20 +49,21 @@ class Stage {
     Turn(const Turn&) = delete;
     ~Turn();
 
-    // Passes on whole TS packets only, so that a broken encoder cannot stop the origin. Keyframes get the
-    // parameter sets that they lack.
-    void write(ByteView bytes);
+    // Passes on whole TS packets only, so that a broken encoder cannot stop the origin, and not before `due`.
+    // Keyframes get the parameter sets that they lack.
+    void write(ByteView bytes, Instant due = kLongAgo);
+    // The same for a source that loses nothing by waiting for the origin.
+    void write_patiently(ByteView bytes);
     // Tells the origin whether more has arrived than has been written, so that an End waits for it.
-    // A write that may have to wait says so itself, and it is for the caller to take that back.
-    void expect_more(bool waits);
+    void expect_more(bool waits) { stage_.spool_.expect_more(Spool::Place::kSocket, waits); }
     // The same for input that a converter holds, until the turn ends.
-    void expect_conversion() { announce(converter_waits_, true); }
+    void expect_conversion() { stage_.spool_.expect_more(Spool::Place::kConverter, true); }
     // For each arrival: whether the line's queue seems empty. The origin is told while the line is clear.
     void note_line(bool seems_empty);
-    // For a sender that goes on with the same stream in its next turn.
-    [[nodiscard]] Stream take_stream();
-    void resume(Stream stream) { stream_ = std::move(stream); }
-    [[nodiscard]] bool is_in_mid_packet() const { return stream_.framer.held_bytes() > 0; }
+    // The encoder has closed in order. That does not count if we have hung up on it.
+    void note_goodbye() { said_goodbye_ = true; }
+    [[nodiscard]] bool is_in_mid_packet() const { return stage_.stream_.framer.held_bytes() > 0; }
+    [[nodiscard]] bool falters() const { return silence() >= kFalteringAfterSilence; }
     [[nodiscard]] bool silent() const { return silence() >= kYieldAfterSilence; }
 
    private:
@@ -77,8 +71,6 @@ class Stage {
     // Time that we spend waiting for the origin to read is not the encoder's.
     [[nodiscard]] Duration silence() const;
     void tell_of_junk();
-    void pass_on(ByteView packets);
-    void announce(bool& part_waits, bool waits);
 
     Stage& stage_;
     const std::string id_;
@@ -87,15 +79,11 @@ class Stage {
     std::string who_;
     std::function<void()> hang_up_;
     std::atomic<Instant> heard_;  // kNever during a write.
-    std::mutex backlog_mutex_;    // For the next three.
-    bool input_waits_ = false;
-    bool transcoder_waits_ = false;
-    bool converter_waits_ = false;
+    bool said_goodbye_ = false;
+    bool was_dropped_ = false;
     LineWatch line_;
     std::optional<bool> line_clear_;
-    Stream stream_;
     std::size_t junk_bytes_ = 0;  // Not yet told of.
-    std::unique_ptr<Transcoder> transcoder_;
     Instant next_junk_report_ = kLongAgo;
   };
 
@@ -109,6 +97,11 @@ class Stage {
   // that it has shown, if it needs one. It is refused if that has been replaced since.
   [[nodiscard]] std::unique_ptr<Turn> claim(const std::string& who, std::function<void()> hang_up,
                                             const std::optional<std::string>& key = {});
+  // For a sender without a connection, whose first bytes came at `since`, or at a time that is not known. If
+  // it had the last turn too, it goes on with the same stream.
+  [[nodiscard]] std::unique_ptr<Turn> claim_since(const std::string& who, std::optional<Instant> since);
+  // Whether a publisher is on that need not yield.
+  [[nodiscard]] bool is_taken();
   // Before claim(), for a caller that will not try again: waits until a faltering publisher speaks, has left
   // or must yield.
   void wait_while_faltering();
@@ -127,7 +120,17 @@ class Stage {
   [[nodiscard]] bool is_key(const std::string& shown);
 
  private:
-  void hang_up(std::unique_lock<std::mutex>& lock);
+  struct Stream {
+    TsFramer framer{TsFramer::Medium::kNetwork};
+    ProgramChooser chooser{std::vector<int>{}};
+    ParameterSetRepeater repeater;
+    KeyframeAligner aligner;
+    std::string sender;  // If it has no connection.
+  };
+
+  // Tells a refusal if another publisher stays.
+  bool make_way(const std::string& who, std::unique_lock<std::mutex>& lock);
+  void hang_up(std::unique_lock<std::mutex>& lock, Duration patience = 1s);
 
   const InputPlan plan_;
   const std::string admissions_;
@@ -135,6 +138,8 @@ class Stage {
   std::string key_;
   std::condition_variable freed_;
   Turn* turn_ = nullptr;
+  Stream stream_;  // Of the latest turn.
+  Spool spool_{plan_};
 };
 
 }  // namespace mixcast::ingest

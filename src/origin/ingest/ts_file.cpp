@@ -77,10 +77,7 @@ void Pacer::add(const TsPacket& packet) {
   if (due_.size() >= kMostDueBytes) flush();
 }
 
-void Pacer::flush() {
-  turn_.write(std::exchange(due_, {}));
-  turn_.expect_more(false);
-}
+void Pacer::flush() { turn_.write_patiently(std::exchange(due_, {})); }
 
 }  // namespace
 
@@ -89,6 +86,7 @@ Result<> play_ts_file(const Fd& file, const std::string& who, Leaps leaps, Stage
   Pacer pacer{*turn, leaps};
   Result<> played = for_each_packet(file, std::bind_front(&Pacer::add, &pacer));
   pacer.flush();
+  if (played) turn->note_goodbye();
   return played;
 }
 

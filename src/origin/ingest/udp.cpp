@@ -1,63 +1,107 @@
+#include <linux/sockios.h>
+#include <poll.h>
+#include <sys/ioctl.h>
+
 #include "origin/ingest/listeners.h"
 #include "origin/ingest/rtp_payload.h"
 #include "origin/ingest/socket.h"
-#include "platform/os/backlog.h"
 
 namespace mixcast::ingest {
 namespace {
+
+// An encoder that restarts has another port, and begins before its predecessor is known to have gone.
+constexpr Duration kLongestWait = kYieldAfterSilence + kFalteringAfterSilence;
+constexpr std::size_t kMostWaitingBytes = 32 << 20;
+constexpr std::size_t kMostWaiting = 32'768;
+constexpr int kLookMs = 50;
+
+struct Datagram {
+  Address from;
+  Instant arrived;
+  Bytes bytes;
+};
+
+std::string describe(const Address& sender) { return "UDP from " + sender.to_string(); }
 
 // UDP has no connections: the publisher is whoever sent first, until it falls silent.
 class UdpPublisher {
  public:
   explicit UdpPublisher(Stage& stage) : stage_(stage) {}
 
-  void receive(const Address& from, ByteView datagram) {
-    if (!turn_ || from != sender_) {
-      if (host_now() < next_claim_) return;
-      auto turn = stage_.claim("UDP from " + from.to_string(), nullptr);  // It drops itself.
-      if (!turn) {
-        next_claim_ = host_now() + 1s;  // One refusal a second, not one a datagram.
-        return;
-      }
-      turn_ = std::move(turn);
-      if (std::exchange(sender_, from) == from) turn_->resume(std::exchange(stream_, {}));
+  void receive(Datagram datagram) {
+    if (is_on_air(datagram.from)) return write(datagram.bytes);
+    waiting_bytes_ += datagram.bytes.size();
+    waiting_.push_back(std::move(datagram));
+    const Instant now = waiting_.back().arrived;
+    while (now - waiting_.front().arrived > kLongestWait || waiting_.size() > kMostWaiting ||
+           waiting_bytes_ > kMostWaitingBytes)
+      refuse_oldest();
+  }
+
+  // After a pause of ours, the publisher's datagrams may still wait in the socket.
+  void tend(bool socket_is_empty) {
+    if (socket_is_empty && turn_ && turn_->silent()) turn_.reset();
+    if (waiting_.empty() || turn_ || stage_.is_taken()) {
+      while (socket_is_empty && !waiting_.empty() && host_now() - waiting_.front().arrived > kLongestWait)
+        refuse_oldest();
+      return;
     }
-    turn_->write(turn_->is_in_mid_packet() ? datagram : without_rtp_header(datagram));
+    sender_ = waiting_.back().from;
+    turn_ =
+        stage_.claim_since(describe(sender_), std::ranges::find(waiting_, sender_, &Datagram::from)->arrived);
+    while (!waiting_.empty()) is_on_air(waiting_.front().from) ? write(take_oldest().bytes) : refuse_oldest();
   }
 
+  // Others must not put off an End, unless they are about to take over.
   void expect_more(bool waits) {
-    if (turn_) turn_->expect_more(waits);
+    if (turn_) turn_->expect_more(waits || (!waiting_.empty() && turn_->falters()));
   }
-
-  void drop_if_silent() {
-    if (!turn_ || !turn_->silent()) return;
-    stream_ = turn_->take_stream();
-    turn_.reset();
-  }
-  [[nodiscard]] const Address& sender() const { return sender_; }
+  [[nodiscard]] bool is_on_air(const Address& from) const { return turn_ && from == sender_; }
 
  private:
+  void write(ByteView bytes) { turn_->write(turn_->is_in_mid_packet() ? bytes : without_rtp_header(bytes)); }
+  Datagram take_oldest() {
+    Datagram oldest = std::move(waiting_.front());
+    waiting_.pop_front();
+    waiting_bytes_ -= oldest.bytes.size();
+    return oldest;
+  }
+  void refuse_oldest() {
+    const Address from = take_oldest().from;
+    if (host_now() < next_refusal_) return;
+    next_refusal_ = host_now() + 1s;
+    tell_refusal(describe(from), kTaken);
+  }
+
   Stage& stage_;
   std::unique_ptr<Stage::Turn> turn_;
   Address sender_;
-  Stage::Stream stream_;  // Of its last turn. Datagrams need not end where packets do.
-  Instant next_claim_;
+  std::deque<Datagram> waiting_;  // Of other senders.
+  std::size_t waiting_bytes_ = 0;
+  Instant next_refusal_ = kLongAgo;
 };
 
+// Of the datagram that was read last. The first call turns the kernel's stamps on.
+Instant arrival_at(const Fd& port) {
+  timeval stamp{};
+  if (ioctl(port.get(), SIOCGSTAMP, &stamp) != 0) return host_now();
+  return host_now() -
+         std::max<Duration>(wall_clock() - EventTime{stamp.tv_sec * 1s + stamp.tv_usec * 1us}, 0s);
+}
+
 [[noreturn]] void receive_forever(const Fd& port, Stage& stage) {
-  limit_silence(port, 1s);
   UdpPublisher publisher{stage};
   Bytes buffer(65'536);
-  for (;;) {
+  for (pollfd readable{port.get(), POLLIN};; poll(&readable, 1, kLookMs)) {
     SocketAddress from{};
     socklen_t from_size = sizeof from;
-    const ssize_t size = recvfrom(port.get(), buffer.data(), buffer.size(), 0, &from.any, &from_size);
-    // After a pause of ours, the publisher's datagrams may still be waiting.
-    const bool none_waits = recv(port.get(), nullptr, 0, MSG_PEEK | MSG_DONTWAIT) < 0;
-    if (none_waits && (size < 0 || to_address(from) != publisher.sender())) publisher.drop_if_silent();
-    if (size > 0) publisher.receive(to_address(from), ByteView{buffer}.first(static_cast<std::size_t>(size)));
-    // It may have waited for the origin meanwhile. Others must not put off an End.
-    publisher.expect_more(size > 0 && to_address(from) == publisher.sender() && unread_bytes(port.get()) > 0);
+    const ssize_t size =
+        recvfrom(port.get(), buffer.data(), buffer.size(), MSG_DONTWAIT, &from.any, &from_size);
+    if (size > 0)
+      publisher.receive({to_address(from), arrival_at(port), {buffer.begin(), buffer.begin() + size}});
+    const bool none_waits = poll(&readable, 1, 0) == 0;
+    publisher.tend(none_waits);
+    publisher.expect_more(!none_waits && size > 0 && publisher.is_on_air(to_address(from)));
   }
 }
 
@@ -65,6 +109,7 @@ class UdpPublisher {
 
 Result<Listener> listen_udp(const Address& address, Stage& stage) {
   return open_udp_input(address).map([&](const std::shared_ptr<Fd>& port) -> Listener {
+    arrival_at(*port);
     return [port, &stage] { receive_forever(*port, stage); };
   });
 }

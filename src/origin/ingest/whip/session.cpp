@@ -64,7 +64,7 @@ void Session::pass_on(Instant now) {
         return remuxer_.poll();
       });
   if (!packets) return give_up(packets.error());
-  if (!packets->empty()) spool_.write(*packets);
+  if (!packets->empty()) turn_->write(*packets);
   if (now < next_loss_report_ || !receiver_.take_loss()) return;
   next_loss_report_ = host_now() + 10s;
   tell(fmt::format("lost packets of {} for good: audio has silence there, and video goes on with a keyframe",
@@ -86,7 +86,8 @@ Farewell Session::finish(Instant now) {
                       if (reply && !alert.empty()) reply(alert);
                     }};
   turn_->expect_conversion();
-  if (const Bytes rest = remuxer_.finish(); !rest.empty()) spool_.write(rest);
+  if (const Bytes rest = remuxer_.finish(); !rest.empty()) turn_->write(rest);
+  if (!has_failed_) turn_->note_goodbye();
   if (remuxer_.is_converting())
     tell(fmt::format("lost the last audio of {}, since FFmpeg did not convert it in time", who_));
   return farewell;

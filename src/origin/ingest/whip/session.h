@@ -1,6 +1,6 @@
 #pragma once
 
-#include "origin/ingest/spool.h"
+#include "origin/ingest/stage.h"
 #include "origin/ingest/whip/dtls_srtp.h"
 #include "origin/ingest/whip/farewell.h"
 #include "origin/ingest/whip/remuxer.h"
@@ -36,7 +36,6 @@ class Session {
   Receiver receiver_;
   Remuxer remuxer_;
   std::unique_ptr<Stage::Turn> turn_;
-  Spool spool_{*turn_};
   std::deque<Address> checked_;  // They have shown the ICE password.
   Reply reply_;                  // To where the media comes from, which may change.
   Instant heard_ = host_now();

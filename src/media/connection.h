@@ -1,0 +1,32 @@
+#pragma once
+
+#include <optional>
+
+#include "base/segment.h"
+#include "media/ts_packet.h"
+
+namespace mixcast {
+
+// mixcast-ingest's word to the origin that an encoder has come or gone. It travels among the packets, as a
+// null packet, so it keeps its place through every queue. The origin takes it out.
+struct ConnectionMark {
+  enum class Kind : std::uint8_t {
+    kBegan = 1,
+    kSaidGoodbye = 2,  // It has sent all that it had, and has closed in order.
+    kLost = 3,         // It fell silent, broke off, or was dropped.
+    // Between these two, a new mixcast-ingest repeats the log of one that has crashed.
+    kReplayBegins = 4,
+    kReplayEnds = 5,
+  };
+
+  Kind kind = Kind::kBegan;
+  Instant at;            // When it happened, however much later the origin reads it.
+  bool resumes = false;  // A UDP sender goes on after a silence, with the same stream.
+  TakeOffset place;      // That of the next cut. The origin sets it.
+
+  static std::optional<ConnectionMark> parse(const TsPacket& packet);
+  [[nodiscard]] Bytes packet() const;
+  [[nodiscard]] bool begins_stream() const { return kind == Kind::kBegan && !resumes; }
+};
+
+}  // namespace mixcast
