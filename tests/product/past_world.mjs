@@ -20,6 +20,9 @@ export class Past {
   event = {};
   ended = false;
   isDown = false;
+  /** Whether the buttons have faded. */
+  isIdle = false;
+  heads = 0; // That the page has asked for.
   /** The births of what the player has shown. */
   shown = [];
   state;
@@ -41,12 +44,16 @@ export class Past {
     this.player.controls = { paused: false, quality: "auto", set: (changes) => Object.assign(this.player.controls, changes) };
     globalThis.document = { head: element(), createElement: element, getElementById: (id) => (this.#parts[id] ??= element()), addEventListener: nothing };
     globalThis.fetch = async (url) => this.#answer(url.split("/past/")[1]);
-    this.rewind = new Rewind(this, element(), { id: "00", channel: [], options: new URLSearchParams() }, ["https://a"]);
+    this.rewind = new Rewind(this, { ...element(), classList: { contains: () => this.isIdle } }, { id: "00", channel: [], options: new URLSearchParams() }, ["https://a"]);
     setInterval(() => this.refresh(), 100);
   }
 
   click(id) {
     this.#parts[id].onclick();
+  }
+
+  textOf(id) {
+    return this.#parts[id].textContent;
   }
 
   /** Returns the birth of the first picture after `act`. */
@@ -72,6 +79,7 @@ export class Past {
 
   #answer(name) {
     if (this.isDown) throw new TypeError("refused");
+    if (name === "head") ++this.heads;
     const all = this.#published;
     const keyframes = all.filter(({ keyframe }) => keyframe);
     const times = { began_ms: all[0].bornMs, from_ms: all[0].bornMs, to_ms: (this.ended ? all : keyframes).at(-1).bornMs, window_ms: 1e7 };

@@ -47,6 +47,53 @@ story("in a break a step back shows the video before it, and then words, until t
   assert.ok(past.state === "rewound" && past.shown.at(-1) > 170_000);
 });
 
+const BREAK = { state: "retrying", reason: "no video yet" };
+
+for (const afterMs of [500, 3000, 15_000]) {
+  test(`a page that was opened in a break steps back ten seconds of video, ${afterMs} ms after its end`, async (context) => {
+    const world = new World(context);
+    const past = Object.assign(new Past(world, [[10_000, 55_000], [120_000, 300_000]]), { live: BREAK, event: { interrupted: true }, isIdle: true });
+    await world.run(19_500);
+    assert.equal(past.rewind.times.duration, 44);
+    Object.assign(past, { live: { state: "live" }, event: {} });
+    await world.run(afterMs);
+    if (afterMs >= 3000) assertNear(past.rewind.times.duration, 110 + afterMs / 1000, 1);
+    const aimMs = world.now - 10_000 - (afterMs < 10_000 ? 65_000 : 0);
+    assertNear(await past.firstAfter(() => past.click("back")), aimMs, afterMs < 3000 ? 4000 : 2000);
+  });
+}
+
+story("in a break the clock stands and seeks land, though the buttons had faded long before", [[10_000, 170_000], [200_000, 300_000]], async (world, past) => {
+  past.isIdle = true;
+  await world.run(68_500);
+  assert.ok(past.heads <= 3, `${past.heads} heads`);
+  past.live = BREAK;
+  await world.run(20_000);
+  assertNear(past.rewind.times.duration, 160, 1);
+  assert.equal(past.textOf("go-live"), "Waiting");
+  assertNear(await past.firstAfter(() => past.click("back")), 160_000, 2000);
+  past.click("go-live");
+  assertNear(await past.firstAfter(() => past.rewind.seekTo(140)), 150_000, 1000);
+  past.click("go-live");
+  await world.run(10_000);
+  past.live = { state: "live" };
+  await world.run(1000);
+  assertNear(past.rewind.times.duration, (world.now - 10_000) / 1000, 1);
+  assert.equal(past.textOf("go-live"), "Live");
+});
+
+story("a page that wakes in a break has the right clock after it", [[10_000, 110_000], [170_000, 300_000]], async (world, past) => {
+  past.isIdle = true;
+  await world.run(8500);
+  past.live = BREAK;
+  await world.run(40_000);
+  setClockForward(60_000);
+  await world.run(20_000);
+  past.live = { state: "live" };
+  await world.run(10_000);
+  assertNear(past.rewind.times.duration, 170, 1);
+});
+
 for (const [ended, state] of [[false, "interrupted"], [true, "unreachable"]]) {
   story(`a past whose server is down is "${state}" once it has run out, and goes on where it was`, [[10_000, ended ? 90_000 : 200_000]], async (world, past) => {
     Object.assign(past, { ended, live: { state: ended ? "ended" : "live" } });

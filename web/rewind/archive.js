@@ -7,11 +7,17 @@ import { Refusal, Servers } from "./servers.js";
 
 /**
  * @typedef {import("./format.js").Head} Head
- * @typedef {{id: number, isPlaying: boolean}} Live The number of the last live segment that the page has shown, or -1.
+ * @typedef {object} Live
+ * @property {number} id The number of the last live segment that the page has shown, or -1.
+ * @property {boolean} isPlaying
+ * @property {number} [stoppedAt] During a break, when the page last had live video, by performance.now().
  */
 
 const MOST_SEGMENTS_BEHIND = 2000; // A true head is a few seconds old at most.
 const RETRY_MS = { least: 125, most: 30_000 };
+// A head tells the time of the last keyframe, which is long ago in a break. Once heads move on, they are of now.
+// The first step may be only to the last keyframe before the break.
+const STEPS_OF_PROOF = 2;
 const WINDOW_MARGIN_MS = 4000; // The oldest slice is about to go.
 /** @type {Head} */
 const NO_HEAD = { event: "", began_ms: 0, from_ms: 0, to_ms: 0, first: 0, last: 0, ended: false, window_ms: 0, rungs: [] };
@@ -31,6 +37,7 @@ export class Archive {
   // From performance.now() to the event's clock, less up to a keyframe interval. It only rises, so it cannot go by
   // uptime(), which leaps when the device's clock is set. After a sleep, the next head corrects it.
   #offsetMs = -Infinity;
+  #steps = 0; // That heads have taken, with no break between them.
   #sleptMs = sleptMs(); // When the last head came.
   #askedAt = -Infinity;
   #failures = 0;
@@ -61,16 +68,21 @@ export class Archive {
     return sleptMs() !== this.#sleptMs;
   }
 
+  /** Whether the event's clock is known to be right. It then outlasts any break. */
+  get knowsClock() {
+    return this.#steps >= STEPS_OF_PROOF && !this.hasSlept;
+  }
+
   /** Whether there is something to play, and of the event that the page shows. */
   get isOpen() {
     return this.head.event !== "" && !this.isRefused && !isOfAnotherEvent(this.head, this.#live());
   }
 
-  /** What can be played, on the event's clock. */
+  /** What can be played, on the event's clock. Its end stands still during a break. */
   get range() {
     const { from_ms, to_ms, window_ms, ended } = this.head;
     if (ended) return { fromMs: from_ms, toMs: to_ms };
-    const toMs = performance.now() + this.#offsetMs;
+    const toMs = Math.max(to_ms, (this.#live().stoppedAt ?? performance.now()) + this.#offsetMs);
     return { fromMs: Math.max(from_ms, Math.min(toMs - window_ms + WINDOW_MARGIN_MS, to_ms)), toMs };
   }
 
@@ -116,7 +128,10 @@ export class Archive {
     if (head.to_ms < this.head.to_ms) return;
     // A server that has restarted knows of no event, while another may still have the replay.
     if (!head.event && this.head.ended) throw new Refusal(404);
-    this.#offsetMs = Math.max(head.event === this.head.event ? this.#offsetMs : -Infinity, head.to_ms - performance.now());
+    if (this.hasSlept) this.#steps = 0;
+    if (head.event !== this.head.event || (live.stoppedAt !== undefined && !this.knowsClock)) [this.#offsetMs, this.#steps] = [-Infinity, 0];
+    else if (head.to_ms > this.head.to_ms) ++this.#steps;
+    this.#offsetMs = Math.max(this.#offsetMs, head.to_ms - performance.now());
     this.head = head;
   }
 }

@@ -8,7 +8,7 @@ import { RungGauge } from "./rung_gauge.js";
 import { Timeline } from "./timeline.js";
 
 /**
- * @typedef {{state: string, reason?: string, past?: string, hasEnded?: boolean, rung?: string, rungs?: import("./format.js").Rung[]}} Status
+ * @typedef {{state: string, reason?: string, past?: string, hasEnded?: boolean, isPlain?: boolean, rung?: string, rungs?: import("./format.js").Rung[]}} Status
  * @typedef {object} Player As in player/player.js.
  * @property {{paused: boolean, quality: string, set(changes: {paused: boolean}): void}} controls
  * @property {import("./rung_gauge.js").Wish} wish
@@ -21,7 +21,7 @@ import { Timeline } from "./timeline.js";
  */
 
 const TICK_MS = 100;
-// How often the head is fetched. A page that shows no timeline does not fetch it.
+// How often the head is fetched. A page that shows no timeline fetches it only until it knows the event's clock.
 const REFRESH_MS = { soon: 2000, playing: 5000, seldom: 30_000 };
 const NEAR_LIVE_MS = 4000; // The newest slice is not complete yet.
 const HELD_BACK_MS = 200; // By the demuxer, and since pictures come out of order.
@@ -37,6 +37,8 @@ export class Rewind {
   #playback = null;
   #liveState = "joining";
   #liveStateAt = 0; // When that last changed.
+  #flowedAt = -Infinity; // When there last was no break, by performance.now().
+  #isPlain = false; // The browser's own HLS player is on the screen, which cannot show the past.
   #hasEnded = false; // The event that the archive is of. The next has not played yet.
   // For these two the playback was begun.
   #event = "";
@@ -59,7 +61,11 @@ export class Rewind {
       const { edges = [] } = screen.event.rewind ?? {};
       return [...edges.slice(luck * edges.length), ...edges, ...linkedSites, ...(screen.event.edges ?? [])];
     };
-    this.#archive = new Archive(link, sites, () => ({ id: screen.player.liveId, isPlaying: !this.#playback && this.#liveState === "live" && screen.player.showing }));
+    this.#archive = new Archive(link, sites, () => ({
+      id: screen.player.liveId,
+      isPlaying: !this.#playback && this.#liveState === "live" && screen.player.showing,
+      stoppedAt: this.#isBreak ? this.#flowedAt : undefined,
+    }));
     this.#timeline = new Timeline(element, (ms, stepsBack) => this.#seek(ms, stepsBack));
     setInterval(() => this.#steer(), TICK_MS);
   }
@@ -93,19 +99,21 @@ export class Rewind {
   /** @type {(live: Status) => Status} What the screen shows in place of the viewer's status. */
   statusFor(live) {
     if (live.state !== this.#liveState) [this.#liveState, this.#liveStateAt] = [live.state, uptime()];
+    if (!this.#isBreak) this.#flowedAt = performance.now();
+    this.#isPlain = Boolean(live.isPlain);
     if (["live", "ended"].includes(live.state)) this.#hasEnded = live.state === "ended";
     const { head, isRefused, isOutOfReach } = this.#archive;
     if (isRefused && live.state === "ended") return { state: "refused", reason: NO_ENTRY };
-    if (!this.#playback) return live;
+    if (!this.#playback || head.event !== this.#event) return live;
     if (this.#playback.hasRunOut && (isOutOfReach || this.#isBreak)) return { state: head.ended ? "unreachable" : "interrupted" };
-    return { state: "live", past: this.#mode, hasEnded: this.#hasEnded || head.ended, ...(head.rungs.length > 1 && { rungs: head.rungs, rung: this.#playback.rung }) };
+    return { state: "live", past: this.#hasEnded ? "replay" : this.#mode, hasEnded: this.#hasEnded || head.ended, ...(head.rungs.length > 1 && { rungs: head.rungs, rung: this.#playback.rung }) };
   }
 
   /** @returns {import("./timeline.js").View["mode"]} */
   get #mode() {
     const { ended } = this.#archive.head;
     if (this.#playback) return ended ? "replay" : "rewound";
-    if (!this.#archive.isOpen) return "hidden";
+    if (!this.#archive.isOpen || this.#isPlain) return "hidden";
     if (this.#liveState === "ended") return ended ? "ended" : "hidden";
     return this.#liveState === "refused" || this.#hasEnded || (ended && this.#liveState !== "live") ? "hidden" : "live";
   }
@@ -139,15 +147,16 @@ export class Rewind {
   #refreshHead() {
     const mode = this.#mode;
     const isInterrupted = this.#screen.state === "interrupted";
-    const isUnseen = mode === "live" && this.#element.classList.contains("idle") && !this.#archive.hasSlept;
+    const isUnseen = mode === "live" && this.#element.classList.contains("idle") && this.#archive.knowsClock;
     if (!this.#playback && (isUnseen || !(isInterrupted || ["live", "ended"].includes(this.#liveState)))) return;
     const awaitsNews = (mode === "hidden" || (mode === "rewound" && this.#liveState === "ended")) && uptime() - this.#liveStateAt < REFRESH_MS.seldom;
-    this.#archive.refresh(awaitsNews || this.#archive.hasSlept ? REFRESH_MS.soon : this.#playback || isInterrupted ? REFRESH_MS.playing : REFRESH_MS.seldom);
+    const awaitsClock = this.#archive.hasSlept || (!this.#archive.knowsClock && ["live", "rewound"].includes(mode) && !this.#isBreak);
+    this.#archive.refresh(awaitsNews || awaitsClock ? REFRESH_MS.soon : this.#playback || isInterrupted ? REFRESH_MS.playing : REFRESH_MS.seldom);
   }
 
   #show() {
     const { head, range } = this.#archive;
-    this.#timeline.show({ mode: this.#mode, beganMs: head.began_ms, ...range, positionMs: this.#playback?.positionMs ?? range.toMs });
+    this.#timeline.show({ mode: this.#mode, isBreak: this.#isBreak, beganMs: head.began_ms, ...range, positionMs: this.#playback?.positionMs ?? range.toMs });
     if (this.#playback || this.#liveState !== "live") this.#screen.refresh();
   }
 
@@ -160,8 +169,7 @@ export class Rewind {
   /** @param {number} ms */
   #seek(ms, stepsBack = false) {
     const { head, range } = this.#archive;
-    const lastMs = head.ended || this.#isBreak ? head.to_ms : range.toMs - NEAR_LIVE_MS;
-    if (stepsBack && this.#isBreak) ms -= Math.max((this.#playback?.positionMs ?? range.toMs) - lastMs, 0);
+    const lastMs = head.ended ? head.to_ms : Math.max(range.toMs - NEAR_LIVE_MS, this.#isBreak ? head.to_ms : 0);
     this.#play(ms > lastMs ? null : { ms: Math.max(ms, range.fromMs), stepsBack });
     if (!this.#playback) this.#screen.player.controls.set({ paused: false });
     this.#screen.refresh();

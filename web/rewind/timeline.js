@@ -3,6 +3,7 @@
 /**
  * @typedef {object} View Its times are on the event's clock.
  * @property {"hidden" | "live" | "rewound" | "replay" | "ended"} mode
+ * @property {boolean} [isBreak] There is no live video.
  * @property {number} beganMs
  * @property {number} fromMs
  * @property {number} toMs
@@ -43,8 +44,9 @@ const STYLE = `
   .controls #go-live { padding: 5px 12px; border-radius: 99px; font-weight: 600; }
   [data-past="rewound"] .controls #go-live { background: #e5273c; }
   [data-past="live"] #go-live::before { content: "●"; margin-right: 6px; color: #e5273c; }
+  body:not([data-state="live"], [data-state="listening"]) #go-live::before { color: var(--faint); }
   #replay { padding: 9px 20px; border: 0; border-radius: 99px; background: #fff; color: var(--page); font-size: 15px; font-weight: 600; }
-  .screen:not([data-past="hidden"]) #unmute { bottom: 80px; }
+  .screen.available:not([data-past="hidden"]) { --above-controls: 80px; }
   .screen:not([data-past="hidden"], .idle) #caption-rows { bottom: max(0px, 72px - 10cqh); }
   @container (max-width: 520px) { .controls button { padding-inline: 7px; } [data-past="rewound"] #position, #volume { display: none; } #position { padding: 0 2px; font-size: 12px; } }
   @container (max-width: 370px) { #forward { display: none; } }
@@ -99,11 +101,12 @@ export class Timeline {
     if (mode === "hidden") return;
     const atMs = this.#aimMs ?? view.positionMs;
     const time = clockText(atMs - beganMs) + (mode === "replay" ? ` / ${clockText(toMs - beganMs)}` : "");
+    const live = view.isBreak ? "Waiting" : "Live";
     const [min, max, value] = [fromMs, toMs, atMs].map((ms) => (ms - beganMs) / 1000);
-    Object.assign(this.#slider, { min, max, ariaValueText: mode === "live" ? "Live" : time }, !this.#slider.matches(":active") && { value });
+    Object.assign(this.#slider, { min, max, ariaValueText: mode === "live" ? live : time }, !this.#slider.matches(":active") && { value });
     this.#slider.style.setProperty("--share", this.#shareOf(atMs));
     say("position", time);
-    say("go-live", mode === "live" ? "Live" : "Back to live");
+    say("go-live", mode === "live" ? live : "Back to live");
     say("not-live", mode === "replay" ? "Replay" : `Not live · ${clockText(toMs - view.positionMs)} behind`);
   }
 
