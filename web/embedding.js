@@ -2,26 +2,32 @@
 // but for the cues of the video that it shows.
 
 import { CHOICES } from "./player/menu.js";
+import { storage } from "./storage.js";
 
-export function serveEmbedder(screen) {
+const isName = (value) => typeof value === "string" && /^[\w-]{1,12}$/.test(value);
+
+export function serveEmbedder(screen, sharing) {
   const { controls } = screen.player;
   document.body.classList.add("embedded");
 
   screen.player.cues.onCue = (cue) => parent.postMessage({ mixcastCue: cue }, "*");
 
   let place = null; // A `currentTime` that waits for rewind to be on offer.
+  let wantsReplay = false; // That is on offer a moment after the end.
   const seek = () => {
-    if (place === null || !screen.rewind?.isOffered) return;
-    const seconds = place;
-    place = null;
+    wantsReplay &&= screen.state === "ended";
+    if ((place === null && !wantsReplay) || !screen.rewind?.isOffered) return;
+    const seconds = place ?? 0;
+    [place, wantsReplay] = [null, false];
     screen.rewind.seekTo(seconds);
   };
 
   let told;
   screen.onUpdate = () => {
     seek();
-    const { paused, muted, volume, lists } = controls;
-    const wishes = { quality: controls.quality, language: controls.language, captions: controls.captions };
+    const { paused, volume, lists } = controls;
+    const muted = controls.muted || controls.soundBlocked;
+    const wishes = { muted: controls.muted, quality: controls.quality, language: controls.language, captions: controls.captions };
     const [qualities, languages, captionChannels] = CHOICES.map((choice) => lists[choice]?.offers.map(({ value }) => value) ?? []);
     const quality = qualities.includes(wishes.quality) ? wishes.quality : "auto";
     const captions = captionChannels.includes(wishes.captions) ? wishes.captions : "off";
@@ -34,13 +40,16 @@ export function serveEmbedder(screen) {
     if (source !== parent) return;
     const { paused, muted, volume, currentTime } = data?.mixcast ?? {};
     if (typeof currentTime === "number" && !Number.isNaN(currentTime)) place = currentTime;
+    wantsReplay ||= paused === false;
+    if (data?.mixcast?.sharing === false && storage.isLent && sharing.isOn) sharing.choose(false);
     seek();
     if (typeof paused === "boolean") controls.set({ paused });
     if (typeof muted === "boolean") controls.set({ muted }, false);
     if (volume >= 0 && volume <= 1) controls.set({ volume: Number(volume) });
     for (const choice of CHOICES) {
-      const value = data?.mixcast?.[choice];
-      if (typeof value === "string" && /^[\w-]{1,12}$/.test(value)) controls.set({ [choice]: value }, false);
+      const [preset, value] = [data?.mixcast?.presets?.[choice], data?.mixcast?.[choice]];
+      if (isName(preset)) controls.suggest(choice, preset);
+      if (isName(value) && value !== controls[choice]) controls.set({ [choice]: value }, false);
     }
   });
 }

@@ -2,6 +2,7 @@
 
 import { serveEmbedder } from "./embedding.js";
 import { followEvent } from "./event.js";
+import { HlsSearch } from "./hls_search.js";
 import { byId } from "./page.js";
 import { canRun, newLinkSecret, parseLink, Peer } from "./peer.js";
 import { hex } from "./player/bytes.js";
@@ -9,6 +10,7 @@ import { HlsPlayer } from "./player/hls_player.js";
 import { maxHeightFor } from "./player/wish.js";
 import { loadRewind } from "./rewind/on_demand.js";
 import { Screen } from "./screen.js";
+import { Sharing } from "./sharing.js";
 import { storage } from "./storage.js";
 import { Supply } from "./stream/supply.js";
 import { viewerCode } from "./viewer_code.js";
@@ -16,9 +18,10 @@ import { Watchdog } from "./watchdog.js";
 
 const FRESH_ANSWER_MS = 4000; // An answer of the site's that comes sooner after the end may be from before it.
 const LAST_VIDEO_MS = 6000; // A viewer that joins sooner after the end would play its last seconds again.
-const RETRY_MS = 1000; // After a viewer has broken, as when its files could not be fetched.
-const REST_AFTER_MS = 10_000; // Of showing the past.
-const HLS_AFTER_MS = 5000; // For the verified ways to be tried, and between two tries of HLS.
+const RETRY_MS = { least: 1000, most: 30_000 }; // After a viewer has broken, as when its files could not be fetched.
+const QUICK_RETRIES = 2; // In a row. Then the wait doubles.
+const REST_AFTER_MS = 10_000; // Of a pause, or of showing the past.
+const CUT_OFF = ["interrupted", "unreachable", "waiting"]; // States in which another site may have the video.
 const EXCUSED = ["paused", "listening", "refused", "busy", "blocked"]; // States in which no picture is due.
 
 const link = parseLink(location.hash);
@@ -28,22 +31,25 @@ const relays = link?.options.getAll("relay") ?? [];
 const seat = link?.options.get("ticket") && storage.borrow(`seat-${link.id}`, () => ({ linkSecret: newLinkSecret(), holder: hex(newLinkSecret().slice(0, 8)) }));
 if (seat) link.options.set("ticket", `${link.options.get("ticket").split("~")[0]}~${seat.holder}`);
 const ticket = link?.options.get("ticket");
-const sharing = byId("sharing");
 const ownSite = new URL(".", location).href;
 const shuffled = (list) => list.map((each) => [Math.random(), each]).sort(([a], [b]) => a - b).map(([, each]) => each);
 let knownSites = []; // Those that the last Supply had learned of.
 let supply = link && openSupply([]); // Before all else, so that its request has the connection that the page came by.
 const screen = new Screen(() => supply.openVideo());
 const watchdog = new Watchdog();
+const sharing = new Sharing(byId("sharing"), () => peer?.limitUpload(uploadLimit()));
+const hlsSearch = new HlsSearch(link?.id, ticket);
 let peer = null; // The viewer in the mesh. Its code is fetched behind the first picture.
-let brokeAt = -Infinity;
+let breakage = { count: 0, retryAt: -Infinity }; // Of viewers, since one was last connected.
 let hasConnected = false; // By any verified way.
-let hlsTriedAt = 0;
+let needsHls = false; // This browser can play nothing else.
+let serversAreFull = false;
 let meshStatus = null;
 let hls = null; // Its player, while that is on the screen. The verified ways go on beside it.
 let endedAt = null; // When the end was last heard of.
 let playedOutAt = -Infinity; // When a viewer last told of it.
 let videoAt = -Infinity; // When video last came.
+let unpausedAt = 0;
 let isResting = false; // It takes no live video.
 let siteIsBehind = false; // Video has begun since it said "ended".
 
@@ -64,35 +70,29 @@ function openSupply(edges = screen.event.edges) {
 
 // Its code is fetched behind the first picture, if one is on its way.
 function considerRewind() {
-  if (!screen.event.rewind || hls || !(screen.player.showing || ["ended", "interrupted", "paused", "listening"].includes(screen.state))) return;
+  if (!screen.event.rewind || hls || needsHls || !(screen.player.showing || ["ended", "interrupted", "paused", "listening"].includes(screen.state))) return;
   loadRewind(({ Rewind }) => {
     screen.rewind = new Rewind(screen, byId("screen"), link, linkedSites());
     screen.refresh();
   });
 }
 
-// A page that shows the past and passes nothing on has no use for live video.
+// A page that is paused has no use for live video, nor has one that shows the past and passes nothing on.
 function considerRest() {
-  const mayRest = screen.rewind?.awayMs > REST_AFTER_MS;
-  if (mayRest && supply && (!sharing.checked || supply.isConfined)) {
+  if (screen.state !== "paused") unpausedAt = performance.now();
+  const [isPaused, isAway] = [performance.now() - unpausedAt > REST_AFTER_MS, screen.rewind?.awayMs > REST_AFTER_MS];
+  if (supply && (isPaused || (isAway && (!sharing.isOn || supply.isConfined)))) {
     isResting = true;
     leave();
-  } else if (isResting && !mayRest) {
+  } else if (isResting && !isPaused && !isAway) {
     isResting = false;
     if (endedAt === null) supply = openSupply();
   }
-}
-
-// A phone pays for upload with its battery and its data plan, and is cut off in the background.
-// A page that can remember nothing does not know whether the fan has said no.
-function sharesByDefault() {
-  const { saveData, type } = navigator.connection ?? {};
-  const isPhone = navigator.userAgentData?.mobile || /Android|iPhone|iPad|Mobile/.test(navigator.userAgent);
-  return storage.lasts && !isPhone && !saveData && type !== "cellular";
+  if (isResting && !hls) screen.rest();
 }
 
 function uploadLimit() {
-  if (!sharing.checked) return 0;
+  if (!sharing.isOn) return 0;
   const kbps = parseInt(link.options.get("upload_kbps"));
   return kbps >= 0 ? Math.min(kbps, 1e6) : undefined;
 }
@@ -107,11 +107,20 @@ function joinMesh() {
   own.addEventListener("status", () => {
     if (peer !== own) return;
     meshStatus = own.status;
-    if (meshStatus.state === "broken") [peer, brokeAt] = [null, performance.now()];
+    if (meshStatus.state === "broken") noteBreakage();
+    else if (meshStatus.connected) breakage.count = 0;
     steer();
   });
   supply.follow(own);
 }
+
+function noteBreakage() {
+  const count = breakage.count + 1;
+  peer = null;
+  breakage = { count, retryAt: performance.now() + Math.min(RETRY_MS.least * 2 ** Math.max(0, count - QUICK_RETRIES), RETRY_MS.most) };
+}
+
+const lacksMesh = () => !canRun() || meshStatus?.state === "unsupported";
 
 function leave() {
   knownSites = supply?.sites ?? knownSites;
@@ -133,11 +142,13 @@ function considerFreshStart() {
   supply = openSupply();
 }
 
-// Nothing verifies HLS. So it comes only from the sites that the event names, never from the link's.
-const hlsSites = () => (HlsPlayer.available() && screen.event.fallbacks) || [];
+// Nothing verifies HLS. So it comes only from the sites that the event names, or else the page's own, never from the link's.
+const fallbacks = () => screen.event.fallbacks ?? [];
+const hlsSites = () => (fallbacks().length > 0 ? fallbacks() : [ownSite]);
 
-function startHls() {
-  hls = new HlsPlayer(hlsSites(), link.id, ticket);
+function startHls(found) {
+  const order = shuffled(fallbacks());
+  hls = new HlsPlayer(() => [...new Set([...(found ? [found] : []), ...order, ...hlsSites()])], link.id, ticket);
   screen.player.use(hls);
   screen.showWay("plain");
 }
@@ -148,13 +159,20 @@ function stopHls() {
   screen.player.use();
 }
 
-// A proxy may pass a relay's plain answers, but not an endless one. If any way has ever connected, the line is just down.
-async function considerHls() {
-  const isLastResort = () => !hls && endedAt === null && !hasConnected;
-  if (!isLastResort() || performance.now() - hlsTriedAt < HLS_AFTER_MS) return;
-  hlsTriedAt = performance.now();
-  const answers = await Promise.all(hlsSites().map((site) => HlsPlayer.find(site, link.id, ticket)));
-  if (isLastResort() && answers.some(({ url }) => url)) startHls();
+// A proxy may pass plain answers, but not an endless one. And a fallback may outlive all servers.
+// No server counts its HLS players, so a page that is told to wait does not go round that at its own site.
+function sitesToSearch() {
+  if (!hasConnected) return serversAreFull ? fallbacks() : hlsSites();
+  return CUT_OFF.includes(screen.state) && !screen.event.interrupted ? fallbacks() : [];
+}
+
+function considerHls() {
+  needsHls ||= !screen.player.exists;
+  if (needsHls) leave();
+  const mayStart = !hls && endedAt === null && !screen.player.playsPast;
+  if (!HlsPlayer.available()) return void (needsHls && mayStart && screen.update({ state: "unplayable" }));
+  const found = hlsSearch.review(performance.now(), mayStart ? sitesToSearch() : [], hasConnected);
+  if (mayStart && (found || needsHls || (!canRun() && supply?.isRefused && fallbacks().length > 0))) startHls(found);
 }
 
 function sayEnded() {
@@ -178,15 +196,16 @@ function handleStatus(status) {
     [videoAt, endedAt] = [performance.now(), null];
     stopHls();
   }
+  serversAreFull = Boolean(status.edgesAreFull);
   if (hls || endedAt !== null) return;
-  screen.showWay(supply.isConfined || meshStatus?.state === "unsupported" || !canRun() ? "tunneled" : "mesh");
+  screen.showWay(lacksMesh() || breakage.count > QUICK_RETRIES ? "alone" : supply.isConfined ? "tunneled" : "mesh");
   screen.update(status);
 }
 
 function followHls() {
   if (hls.status.state === "ended") return end();
   if (hls.status.state === "live") videoAt = performance.now();
-  screen.update(hls.status);
+  screen.update({ ...hls.status, isPlain: true });
 }
 
 // The browser is to blame only if a server is there, and has no stream for it.
@@ -200,6 +219,7 @@ function steer() {
   if (hls) followHls();
   considerRewind();
   considerRest();
+  considerHls();
   considerFreshStart();
   if (!supply) return;
   if (peer && supply.shunsMesh) {
@@ -207,45 +227,36 @@ function steer() {
     peer = meshStatus = null;
   }
   if (supply.shunsMesh) viewerCode.trickle(supply.hasSlack);
-  if (!peer && canRun() && performance.now() - brokeAt > RETRY_MS && (screen.player.showing || supply.hasNoHeadStart) && !supply.needsDownlink) joinMesh();
+  if (!peer && canRun() && performance.now() > breakage.retryAt && (screen.player.showing || supply.hasNoHeadStart) && !supply.needsDownlink) joinMesh();
   supply.wish = screen.player.wish;
   peer?.wishFor(supply.viewersWish);
   hasConnected ||= supply.isServed || Boolean(meshStatus?.connected);
-  if (!canRun() && supply.isRefused && !hls && endedAt === null && hlsSites().length > 0) startHls();
-  considerHls();
-  const lacksMesh = !canRun() || meshStatus?.state === "unsupported";
-  handleStatus(supply.steer(lacksMesh ? statusWithoutMesh() : (meshStatus ?? { state: "joining" })));
+  handleStatus(supply.steer(lacksMesh() ? statusWithoutMesh() : (meshStatus ?? { state: "joining" })));
 }
 
 // After the end the page joins again, for the next event. It says "ended" until that plays, or its site is open.
 // The site's "ended" speaks for one server, which may be done before its partner, or miss the next event. So it stops no viewer.
 function handleEvent(event) {
   const now = performance.now();
-  screen.describe(event);
   watchdog.noteOffer(now, Boolean(event.on_air) && !screen.player.playsPast);
   if (event.open) {
     siteIsBehind = false;
     if (now - endedAt > FRESH_ANSWER_MS) endedAt = null;
   }
   if (event.ended && !siteIsBehind && now - videoAt > LAST_VIDEO_MS) sayEnded();
+  screen.describe(event);
   const mayGoOn = !event.ended || link.trackers.length > 1;
-  if (!supply && !isResting && mayGoOn && now - playedOutAt > LAST_VIDEO_MS) {
+  if (!supply && !isResting && !needsHls && mayGoOn && now - playedOutAt > LAST_VIDEO_MS) {
     supply = openSupply();
     if (!screen.player.playsPast) screen.player.reopen();
   }
   supply?.addEdges(event.edges);
 }
 
-sharing.checked = storage.get("sharing") ?? sharesByDefault();
-sharing.addEventListener("change", () => {
-  storage.set("sharing", sharing.checked);
-  peer?.limitUpload(uploadLimit());
-  if (!sharing.matches(":focus-visible")) sharing.blur(); // After a click, the space bar is meant for the player.
-});
 addEventListener("hashchange", () => location.reload());
 addEventListener("pagehide", leave);
 addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
-if (window.parent !== window) serveEmbedder(screen);
+if (window.parent !== window) serveEmbedder(screen, sharing);
 
 screen.update({ state: link ? "joining" : "link" });
 if (link) {

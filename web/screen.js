@@ -8,13 +8,14 @@ import { Story, wordsFor } from "./story.js";
 const AUDIENCE = { live: "watching", rewound: "watching", listening: "watching", paused: "watching", buffering: "watching", skipping: "watching", upcoming: "waiting", waiting: "waiting", interrupted: "waiting" };
 const WITH_CONTROLS = ["live", "rewound", "replay", "listening", "paused", "buffering", "skipping"];
 const STUCK = ["interrupted", "unreachable", "unplayable"]; // In these the past, or another quality, may have a picture.
-const WAYS = ["mesh", "tunneled", "plain", "native"];
+const BEFORE_SHOW = ["upcoming", "waiting"];
+const WAYS = ["mesh", "tunneled", "alone", "plain", "native"];
 
 export class Screen {
   player;
   state;
   rung = ""; // The name of the one that plays.
-  event = {};
+  event = { isUnknown: true }; // Until the page's site has answered.
   onUpdate;
   rewind; // From rewind/index.js, once that is loaded.
   #live; // The viewer's status. While the past plays, #status is another.
@@ -50,6 +51,12 @@ export class Screen {
     this.refresh();
   }
 
+  // In place of update(), while the page takes no live video.
+  rest() {
+    this.#story.restedAt = performance.now();
+    this.update({ ...this.#live, neighbors: 0, upload_kbps: 0 });
+  }
+
   refresh() {
     const status = this.rewind?.statusFor(this.#live) ?? this.#live;
     clearTimeout(this.#ending);
@@ -68,10 +75,10 @@ export class Screen {
     if (status.state === "live") this.player.offerRungs(status.rungs ?? [], this.rung);
     this.#showState();
     if (status.state === "live" && this.state === "joining") this.#raiseCurtain();
-    byId("stats").hidden = !("neighbors" in status) || this.state === "ended";
+    byId("stats").hidden = !("neighbors" in this.#live) || [this.state, this.#live.state].includes("ended");
     if (byId("stats").hidden || performance.now() - this.#figuresAt < 500) return; // Figures that flicker cannot be read.
     this.#figuresAt = performance.now();
-    this.#showFigures(status);
+    this.#showFigures(this.#live);
   }
 
   // With the first picture, and not at the next update.
@@ -88,6 +95,7 @@ export class Screen {
     const { viewers } = this.event;
     document.body.dataset.state = state;
     this.player.controls.available = WITH_CONTROLS.includes(state) || (STUCK.includes(state) && (this.player.controls.quality !== "auto" || Boolean(this.rewind?.isOffered)));
+    this.player.controls.invitesClick = BEFORE_SHOW.includes(state) && navigator.userActivation?.hasBeenActive === false;
     byId("curtain").hidden = ["live", "rewound", "replay", "paused"].includes(state);
     show({ badge, headline, detail, viewers: viewers > 0 && AUDIENCE[state] ? `${viewers.toLocaleString()} ${AUDIENCE[state]}` : "" });
     this.onUpdate?.();
@@ -104,6 +112,7 @@ export class Screen {
       neighbors: status.neighbors,
       "neighbors-note": fromMesh ? `${status.suppliers.length} supplying you, ${status.hops === 1 ? "1 hop" : `up to ${status.hops} hops`} from the origin` : live ? "the video comes from a server" : "",
       upload: cap === 0 ? "Off" : rate(status.upload_kbps),
+      uploading: status.upload_kbps > 0 && cap !== 0 ? `: ${rate(status.upload_kbps)}, ${sent}` : "",
       "upload-note": cap === 0 ? "you pass no video on" : cap ? `${sent}, at most ${rate(cap)}` : sent,
       stream: live ? rate(status.stream_kbps) : "–",
       "stream-note": live ? `${this.player.size.join(" × ")}, verified` : "",

@@ -27,6 +27,8 @@ export const storage = {
   /** Whether anything outlasts the page. */
   lasts: Boolean(own ?? lent),
 
+  isLent: Boolean(lent),
+
   /** @param {string} name */
   get(name) {
     try {

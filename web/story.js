@@ -47,6 +47,7 @@ export const wordsFor = (state, status, event) => WORDS[state](status, event);
 
 export class Story {
   reason = ""; // The viewer's last, since it last played.
+  restedAt = -Infinity; // When the page last took no video by its own choice. It then has to join again.
   #liveAt = null;
   #hasEnded = false; // The event whose past was last shown.
   #ignoredSince = null;
@@ -61,7 +62,7 @@ export class Story {
     // "No neighbor answers" comes in turn with its own cause.
     if (status.state === "retrying" && !/no neighbor/.test(status.reason)) this.reason = status.reason;
     if (this.#liveAt === null) return this.#beforeVideo(now, status, event);
-    if (now - this.#liveAt < HICCUP_MS) return "buffering";
+    if (now - this.#liveAt < HICCUP_MS || (now - this.restedAt < PATIENCE_MS && !event.interrupted)) return "buffering";
     return /waiting for a place/.test(this.reason) ? "busy" : "interrupted";
   }
 
@@ -79,6 +80,7 @@ export class Story {
     this.#ignoredSince = connected && /no tracker/.test(this.reason) ? (this.#ignoredSince ?? now) : null;
     if (new Date(event.starts_at) > Date.now()) return "upcoming";
     if (event.interrupted && this.reason) return "interrupted";
+    if (now < PATIENCE_MS && (event.isUnknown || event.on_air)) return "joining";
     if (/not begun|no video yet/.test(this.reason)) return "waiting";
     if (now < PATIENCE_MS) return "joining";
     if (this.reason === BROKEN) return "broken";

@@ -1,39 +1,12 @@
 // <mixcast-player> on another site, a link that is out of date, and the control room when `broadcast` is gone.
 import assert from "node:assert/strict";
-import { once } from "node:events";
-import { readFileSync } from "node:fs";
-import { createServer } from "node:http";
 import { test } from "node:test";
 
-import { hasWasm, launchChromium, openPage, says } from "./browser.mjs";
+import { hasWasm, openPage, says } from "./browser.mjs";
 import { Show, sleep, until } from "./harness.mjs";
+import { broadcastLoop as broadcast, PHONE, visitSite } from "./sites.mjs";
 
-const PHONE = { viewport: { width: 390, height: 720 }, isMobile: true, hasTouch: true, userAgent: "Mozilla/5.0 (Linux; Android 14) Chrome/150.0.0.0 Mobile" };
 const story = (name, tell) => test(name, { skip: !hasWasm }, () => Show.of(tell));
-
-async function broadcast(show, ...flags) {
-  await show.makeClip("-y clip.ts", 2);
-  const origin = await show.broadcast("--input", `udp://${show.origin}:5000`, "--no-port-mapping", ...flags);
-  origin.encoder = show.ffmpeg(`-re -stream_loop -1 -i clip.ts -c copy -f mpegts udp://${show.origin}:5000?pkt_size=1316`);
-  return origin;
-}
-
-// A site that shows the component with these attributes. Its frame is refused storage, as where third-party cookies are blocked.
-async function visitSite(show, attributes, options) {
-  const site = createServer(({ url }, answer) => {
-    if (url === "/player.js") return answer.writeHead(200, { "Content-Type": "text/javascript" }).end(readFileSync(new URL("../../web/component/index.js", import.meta.url)));
-    answer.writeHead(200, { "Content-Type": "text/html" });
-    answer.end(`<meta name="viewport" content="width=device-width"><script type="module" src="player.js"></script><mixcast-player ${attributes}></mixcast-player>`);
-  });
-  await once(site.listen(0, show.newHost()), "listening");
-  show.atEnd(() => site.close().closeAllConnections());
-  const page = await (await launchChromium(show)).newPage(options);
-  await page.addInitScript(() => parent !== window && Object.defineProperty(window, "localStorage", { get() { throw new DOMException("", "SecurityError"); } }));
-  await page.goto(`http://${site.address().address}:${site.address().port}/`);
-  const player = (use, value) => page.$eval("mixcast-player", use, value);
-  const becomes = (state) => until(`the component says ${state}`, async () => assert.equal(await player((element) => element.state), state) ?? true);
-  return { page, player, becomes, frame: () => page.frames().at(-1) };
-}
 
 story("on a phone, a tap on faded buttons only shows them, and upload needs a tap on the switch itself", async (show) => {
   await broadcast(show);

@@ -101,7 +101,7 @@ story("a page from a static host passes over a silent edge, and plays exact byte
   const link = host + new URL(show.page).hash;
   const confined = await open(browser, link, "delete window.WebAssembly");
   await playsOn(confined);
-  assert.deepEqual([await edges[0].metric("http_streams"), await confined.isVisible("#tunneled")], [1, true]);
+  assert.deepEqual([await edges[0].metric("http_streams"), await confined.isVisible("#alone")], [1, true]);
 
   await edges[0].stop("SIGKILL");
   await until("the other edge serves it", async () => (await edges[1].metric("http_streams")) === 1);

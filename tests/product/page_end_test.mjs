@@ -17,6 +17,7 @@ class Page {
   screen;
   supplies = [];
   reopenings = 0;
+  viewers = 0; // So far.
   #now = 0;
   #hearSite;
   #tick;
@@ -33,16 +34,22 @@ class Page {
       performance: { now: () => this.#now },
       addEventListener: nothing,
       setInterval: (tick) => (this.#tick = tick),
-      byId: () => ({ addEventListener: nothing }),
-      storage: { get: () => true },
+      byId: nothing,
+      Sharing: class {
+        isOn = true;
+      },
+      HlsSearch: class {
+        review = (_, sites) => void (page.searched = sites);
+      },
       canRun: () => canRun,
       parseLink: () => ({ trackers, options: new URLSearchParams() }),
       followEvent: (_, onEvent) => (this.#hearSite = onEvent),
       Screen: class {
         constructor() { page.screen = this; }
         event = {};
-        player = { use: (player = null) => (page.hls = player), steer: nothing, reopen: () => ++page.reopenings };
-        showWay = nothing;
+        player = { exists: true, use: (player = null) => (page.hls = player), steer: nothing, reopen: () => ++page.reopenings };
+        showWay = (way) => (page.way = way);
+        rest = nothing;
         describe = (event) => (this.event = event);
         update = ({ state }) => (page.state = this.state = state);
       },
@@ -60,7 +67,7 @@ class Page {
         close = nothing;
       },
       Peer: class {
-        constructor() { page.viewer = this; }
+        constructor() { [page.viewer, page.viewers] = [this, page.viewers + 1]; }
         addEventListener = (_, hear) => (this.onStatus = (status) => hear((this.status = status)));
         wishFor = nothing;
         leave = () => (page.viewer = null);
@@ -105,6 +112,44 @@ test("a viewer that could not be loaded is tried again", () => {
     page.pass(1.1, OPEN, "joining");
     assert.notEqual(page.viewer, broken);
   }
+});
+
+test("a viewer that always breaks is tried ever less often, and the network is not blamed", () => {
+  const page = new Page();
+  page.pass(120, OPEN, "broken");
+  assert.ok(page.viewers > 5 && page.viewers < 12, `${page.viewers} viewers`);
+  assert.equal(page.way, "alone");
+  page.pass(31, OPEN, "live");
+  assert.equal(page.way, "mesh");
+});
+
+test("a paused page leaves the mesh after ten seconds, and comes back when it plays", () => {
+  const page = new Page();
+  page.pass(9, OPEN, "paused");
+  assert.ok(page.viewer);
+  page.pass(60, OPEN, "paused");
+  assert.deepEqual([page.viewer, page.supplies.length], [null, 1]);
+  page.screen.state = "buffering";
+  page.pass(0.1, OPEN, "live");
+  assert.ok(page.viewer);
+});
+
+test("HLS is looked for at the page's own site only by a page that no server has answered", () => {
+  const page = new Page();
+  page.pass(1, { open: true }, "broken");
+  assert.deepEqual([...page.searched], ["https://standby.example.org/"]);
+  page.supplies[0].steer = (status) => ({ ...status, edgesAreFull: true });
+  page.pass(1, { open: true }, "broken");
+  assert.deepEqual([...page.searched], []);
+});
+
+test("a page that has played looks for its fallback, but not in the encoder's break", () => {
+  const page = new Page();
+  page.pass(10, OPEN, "live");
+  page.pass(10, { ...OPEN, interrupted: true }, "interrupted");
+  assert.deepEqual([...page.searched], []);
+  page.pass(10, OPEN, "interrupted");
+  assert.deepEqual([...page.searched], OPEN.fallbacks);
 });
 
 test("last pictures that follow a long pause are played too", () => {

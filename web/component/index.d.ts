@@ -79,8 +79,10 @@ export interface MixcastPlayerEventMap extends HTMLElementEventMap {
 export class MixcastPlayer extends HTMLElement {
   /** The "Link to share" that `mixcast broadcast` prints. */
   src: string;
-  /** This fan's ticket, if the event needs one. */
-  ticket: string;
+  /** This fan's ticket, if the event needs one. Null removes it. */
+  get ticket(): string;
+  set ticket(ticket: string | null);
+  /** Also true while the browser blocks sound until a click. */
   muted: boolean;
   /** From 0 to 1. */
   volume: number;
@@ -109,7 +111,7 @@ export class MixcastPlayer extends HTMLElement {
   /** The time of live, or of the event's end. */
   readonly duration: number | null;
 
-  /** Resumes where it paused. Without rewind, it goes back to live. */
+  /** Resumes where it paused. Without rewind, it goes back to live. After the end it begins the replay, if there is one. */
   play(): void;
   pause(): void;
 

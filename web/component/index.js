@@ -7,7 +7,15 @@ const UNKNOWN = { state: "joining", paused: false, muted: false, volume: 1, titl
 const EVENTS = { state: "statechange", muted: "volumechange", volume: "volumechange", title: "infochange", viewers: "infochange" };
 for (const name of Object.keys(TRACKS)) EVENTS[name] = "trackchange";
 for (const name of Object.keys(TIMES)) EVENTS[name] = "timeupdate";
-const STYLE = ":host { display: block; aspect-ratio: 16 / 9; background: #000; } :host([hidden]) { display: none; } iframe { display: block; width: 100%; height: 100%; border: 0; }";
+const STYLE = `
+  :host { display: block; position: relative; aspect-ratio: 16 / 9; background: #000; }
+  :host([hidden]), p[hidden] { display: none; }
+  iframe { display: block; width: 100%; height: 100%; border: 0; }
+  p { position: absolute; inset: 0; display: grid; place-content: center; margin: 0; padding: 24px; background: #000; color: #e9edf5; font: 16px/1.5 system-ui, sans-serif; text-align: center; white-space: pre-line; }`;
+// They cover the frame until its page speaks, since it may hold the browser's error page.
+const WORDS = { joining: "Joining the stream", unreachable: "Can’t reach the stream.\nThis player keeps trying.", link: "This link names no event." };
+
+const players = new Set(); // Those in the document.
 
 const LOAD_LIMIT_MS = 20_000;
 const REPORT_LIMIT_MS = 2000; // After that, a frame that has loaded and not reported holds the browser's error page.
@@ -39,6 +47,7 @@ export class MixcastPlayer extends (globalThis.HTMLElement ?? Object) {
   static observedAttributes = ["src", "ticket", "muted", "quality", "language", "captions"];
 
   #frame = Object.assign(document.createElement("iframe"), { allow: "autoplay; fullscreen; screen-wake-lock", title: "Live stream" });
+  #cover = Object.assign(document.createElement("p"), { role: "status" });
   #report = UNKNOWN;
   #wishes = {}; // What was asked before the page could hear it. Null once it can.
   #link = null;
@@ -51,23 +60,24 @@ export class MixcastPlayer extends (globalThis.HTMLElement ?? Object) {
     const sheet = new CSSStyleSheet();
     sheet.replaceSync(STYLE);
     this.attachShadow({ mode: "open" }).adoptedStyleSheets = [sheet];
+    this.shadowRoot.append(this.#cover);
     this.#frame.onload = () => this.#wishes && this.#retryAfter(REPORT_LIMIT_MS * (1 + Math.random()));
   }
 
   get src() { return this.getAttribute("src") ?? ""; }
-  set src(link) { this.setAttribute("src", link); }
+  set src(link) { this.#reflect("src", link); }
   get ticket() { return this.getAttribute("ticket") ?? ""; }
-  set ticket(ticket) { this.setAttribute("ticket", ticket); }
+  set ticket(ticket) { this.#reflect("ticket", ticket); }
   get muted() { return this.#report.muted; }
   set muted(muted) { this.#ask({ muted: Boolean(muted) }); }
   get volume() { return this.#report.volume; }
   set volume(volume) { this.#ask({ volume }); }
   get quality() { return this.#report.quality; }
-  set quality(quality) { this.#ask({ quality }); }
+  set quality(quality) { this.#ask({ quality: quality ?? TRACKS.quality }); }
   get language() { return this.#report.language; }
   set language(language) { this.#ask({ language }); }
   get captions() { return this.#report.captions; }
-  set captions(captions) { this.#ask({ captions }); }
+  set captions(captions) { this.#ask({ captions: captions ?? TRACKS.captions }); }
   get currentTime() { return this.#report.currentTime; }
   set currentTime(currentTime) { this.#ask({ currentTime: (this.#place = currentTime) }); }
   get seekableFrom() { return this.#report.seekableFrom; }
@@ -92,12 +102,16 @@ export class MixcastPlayer extends (globalThis.HTMLElement ?? Object) {
   connectedCallback() {
     addEventListener("message", this.#hear);
     addEventListener("pagehide", this.#giveBack);
+    addEventListener("storage", this.#followSharing);
+    players.add(this);
     this.#load();
   }
 
   disconnectedCallback() {
     removeEventListener("message", this.#hear);
     removeEventListener("pagehide", this.#giveBack);
+    removeEventListener("storage", this.#followSharing);
+    players.delete(this);
     this.#giveBack();
     this.#link = this.#place = undefined; // A frame that is moved loads again, and has forgotten what it was asked.
     this.#load();
@@ -105,9 +119,20 @@ export class MixcastPlayer extends (globalThis.HTMLElement ?? Object) {
 
   attributeChangedCallback(name, _, value) {
     if (name === "muted") this.muted = value !== null;
-    else if (name in TRACKS) this[name] = value ?? TRACKS[name];
-    else queueMicrotask(() => this.#load()); // Once, if both change.
+    else if (!(name in TRACKS)) queueMicrotask(() => this.#load()); // Once, if both change.
+    else if (this.#wishes) this.#ask({ presets: { ...this.#wishes.presets, [name]: value }, [name]: undefined }); // The fan's own pick goes before those.
+    else this[name] = value ?? TRACKS[name];
   }
+
+  #reflect(name, value) {
+    if (value == null) this.removeAttribute(name);
+    else this.setAttribute(name, value);
+  }
+
+  // A no that the fan has said in another tab or player, where this site keeps the frames' choices.
+  #followSharing = () => {
+    if (this.#link && !this.#wishes && keep(this.#link, {})?.sharing === false) this.#ask({ sharing: false });
+  };
 
   #load() {
     const isWebLink = /^https?:\/\//i.test(this.src);
@@ -118,7 +143,8 @@ export class MixcastPlayer extends (globalThis.HTMLElement ?? Object) {
     const { paused, muted, volume, quality, language, captions, wishes } = this.#report;
     const kept = { paused, muted, volume, quality, language, captions };
     if (this.#link && !isSameEvent) this.#place = undefined;
-    this.#wishes = { ...(this.#wishes ?? { ...kept, ...wishes }), currentTime: this.#place };
+    const presets = Object.fromEntries(["quality", "language", "captions"].map((name) => [name, this.getAttribute(name)]));
+    this.#wishes = { ...(this.#wishes ?? { ...kept, ...wishes }), presets, currentTime: this.#place };
     this.#link = link;
     this.#openFrame();
     this.#take({ ...UNKNOWN, state: this.src && !isWebLink ? "link" : "joining", ...kept });
@@ -130,7 +156,7 @@ export class MixcastPlayer extends (globalThis.HTMLElement ?? Object) {
     if (!this.#link) return;
     const kept = keep(this.#link, { borrowed: undefined });
     this.#borrowed = kept?.borrowed;
-    this.shadowRoot.append(Object.assign(this.#frame, { name: JSON.stringify({ mixcastStorage: kept }), src: this.#link }));
+    this.shadowRoot.prepend(Object.assign(this.#frame, { name: JSON.stringify({ mixcastStorage: kept }), src: this.#link }));
     this.#retryAfter(LOAD_LIMIT_MS);
   }
 
@@ -150,12 +176,13 @@ export class MixcastPlayer extends (globalThis.HTMLElement ?? Object) {
 
   #ask(wishes) {
     if (this.#wishes) Object.assign(this.#wishes, wishes);
-    else this.#frame.contentWindow.postMessage({ mixcast: wishes }, new URL(this.#link).origin);
+    else this.#frame.contentWindow.postMessage({ mixcast: wishes }, "*"); // The link may redirect to any site.
   }
 
-  #hear = ({ source, origin, data }) => {
-    if (!this.#link || source !== this.#frame.contentWindow || origin !== new URL(this.#link).origin) return;
+  #hear = ({ source, data }) => {
+    if (!this.#link || source !== this.#frame.contentWindow) return;
     if (data?.mixcastStore) keep(this.#link, data.mixcastStore);
+    if (data?.mixcastStore?.sharing === false) for (const player of players) player.#followSharing();
     this.#borrowed = data?.mixcastBorrowed ?? this.#borrowed;
     if (data?.mixcastCue) this.dispatchEvent(new CustomEvent("cue", { detail: data.mixcastCue }));
     if (!data?.mixcast) return;
@@ -163,6 +190,7 @@ export class MixcastPlayer extends (globalThis.HTMLElement ?? Object) {
     const wishes = this.#wishes;
     this.#wishes = null;
     if (wishes) this.#ask(wishes);
+    if (wishes) this.#followSharing();
     const { isPast, currentTime } = data.mixcast;
     if (isPast !== undefined) this.#place = isPast ? currentTime : undefined;
     this.#take({ ...UNKNOWN, ...data.mixcast });
@@ -171,6 +199,7 @@ export class MixcastPlayer extends (globalThis.HTMLElement ?? Object) {
   #take(report) {
     const before = this.#report;
     this.#report = report;
+    Object.assign(this.#cover, { hidden: !this.#wishes, textContent: this.#wishes && this.src ? WORDS[report.state] : "" });
     const events = new Set(Object.keys(EVENTS).filter((name) => String(report[name]) !== String(before[name])).map((name) => EVENTS[name]));
     for (const type of events) this.dispatchEvent(new Event(type));
   }

@@ -40,6 +40,7 @@ export class Controls {
   #isFans;
   #blocked = false;
   #available = false;
+  #invitesClick = false;
   #idleTimer;
 
   // `keysFrom` is the element, or the document, whose keys count. A player that is given `muted` is a preview, and no fan's.
@@ -69,6 +70,13 @@ export class Controls {
     this.#wake();
   }
 
+  // A site's default for one of the lists. A pick that the fan has ever made goes first.
+  suggest(choice, value) {
+    if (storage.get(choice) !== null) return;
+    this[choice] = value;
+    this.#onChange();
+  }
+
   offer(choice, offers, chosen) {
     if (JSON.stringify(this.lists[choice]) === JSON.stringify({ offers, chosen })) return;
     this.lists[choice] = { offers, chosen };
@@ -90,6 +98,17 @@ export class Controls {
     this.#render();
   }
 
+  get soundBlocked() {
+    return this.#blocked;
+  }
+
+  // Whether the show is yet to begin, and would have no sound without a click.
+  set invitesClick(invites) {
+    if (this.#invitesClick === invites) return;
+    this.#invitesClick = invites;
+    this.#render();
+  }
+
   set lacksAudioCodec(lacks) {
     this.#part("no-sound").hidden = !lacks;
   }
@@ -107,7 +126,7 @@ export class Controls {
       pause: () => this.#togglePause(),
       resume: () => this.#togglePause(),
       mute: () => this.#toggleSound(),
-      unmute: () => this.#toggleSound(),
+      unmute: () => this.set({ muted: false, volume: this.volume || 1 }),
       settings: () => this.#showMenu(this.#part("settings").ariaExpanded !== "true"),
       "full-screen": () => this.#toggleFullScreen(),
     };
@@ -191,7 +210,7 @@ export class Controls {
     this.#part("full-screen").hidden = !document.fullscreenEnabled;
     this.#part("volume").value = this.#silent ? 0 : this.volume;
     this.#part("steady").checked = this.steady;
-    this.#part("unmute").hidden = !this.#available || this.paused || this.muted || !this.#blocked;
+    this.#part("unmute").hidden = this.paused || this.muted || !(this.#invitesClick || (this.#available && this.#blocked));
     this.#part("resume").hidden = !this.#available || !this.paused;
     this.#screen.classList.toggle("available", this.#available);
   }

@@ -1,34 +1,44 @@
-// The last resort, for a browser that cannot run the viewer or get the verified HTTP stream: a relay's plain HLS, in the
+// The last resort, for a browser that cannot run the viewer or get the verified HTTP stream: a server's plain HLS, in the
 // browser's own player. It is seconds behind, and nothing here checks the organizer's signature.
 
 import { VideoPlayer } from "./video_player.js";
 
 const RETRY_MS = 3000;
+const PATIENCE_MS = 10_000;
 
 export class HlsPlayer extends VideoPlayer {
   static available = () => document.createElement("video").canPlayType("application/vnd.apple.mpegurl") !== "";
 
-  // The playlist's address, or else a status that says why there is none.
-  static async find(relay, channel, ticket) {
-    const query = `?${new URLSearchParams({ channel, ...(ticket && { ticket }) })}`;
+  // A playlist's address and text, or else a status that says why there is none.
+  static async read(path, base) {
     try {
-      const answer = await fetch(`${relay.replace(/\/?$/, "/")}live.m3u8${query}`);
-      return answer.ok ? { url: answer.url } : { state: answer.status === 403 ? "refused" : "retrying", reason: await answer.text() };
+      const answer = await fetch(new URL(path, base), { cache: "no-store", signal: AbortSignal.timeout?.(PATIENCE_MS) });
+      const text = await answer.text();
+      if (answer.ok && text.startsWith("#EXTM3U")) return { url: answer.url, text };
+      return { state: answer.status === 403 ? "refused" : "retrying", reason: text.slice(0, 200), isAbsent: answer.ok || answer.status === 404 };
     } catch {
       return { state: "retrying", reason: "the organizer’s server does not answer" };
     }
+  }
+
+  // A relay or a CDN has the playlist at its root, and every server of mixcast's has it in the channel's folder.
+  static async find(site, channel, ticket) {
+    const [base, query] = [site.replace(/\/?$/, "/"), `?${new URLSearchParams({ channel, ...(ticket && { ticket }) })}`];
+    const atRoot = await HlsPlayer.read(`live.m3u8${query}`, new URL(base, location));
+    return atRoot.isAbsent ? HlsPlayer.read(`hls/${channel}/live.m3u8${query}`, new URL(base, location)) : atRoot;
   }
 
   #status = { state: "joining" };
   #url = null;
   #closed = false;
 
-  // It keeps trying, each relay in turn.
-  constructor(relays, channel, ticket) {
+  // It keeps trying, each of `sites()` in turn.
+  constructor(sites, channel, ticket) {
     super();
-    let turn = Math.floor(Math.random() * relays.length);
+    let turn = 0;
     const attempt = async () => {
-      const { url, ...status } = await HlsPlayer.find(relays[turn++ % relays.length], channel, ticket);
+      const all = sites();
+      const { url, ...status } = await HlsPlayer.find(all[turn++ % all.length], channel, ticket);
       if (this.#closed) return;
       this.stop();
       [this.#url, this.#status] = [url, url ? { state: "live" } : status];
@@ -52,7 +62,7 @@ export class HlsPlayer extends VideoPlayer {
   }
 
   steer() {
-    if (this.started) return;
+    if (this.started || !this.#url) return;
     this.element.src = this.#url;
     this.start();
   }

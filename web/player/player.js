@@ -15,6 +15,7 @@ const STEADY_RESERVE_MS = 1500;
 // as far as that and the viewer's delay stay under this, which leaves the players their own buffer.
 const MOST_STEADY_DELAY_MS = 5200;
 const RESERVE_STEP_MS = 500;
+const SOUND_START_MS = 500; // Sound that is allowed also looks blocked while its device opens.
 const UNPLAYABLE_AFTER_MS = 8000; // Of video that came, and gave no picture.
 
 export class LivePlayer {
@@ -30,6 +31,7 @@ export class LivePlayer {
   #open;
   #openPast = null;
   #newestPicture;
+  #unblockedAt = 0;
   #unshownMs = 0; // When the player last stopped.
   #player;
   #reserveMs = STEADY_RESERVE_MS;
@@ -69,9 +71,14 @@ export class LivePlayer {
     this.controls.offer("quality", qualityOffers(rungs.filter(({ name }) => this.#plays(name)), quality === playing ? "" : playing), quality);
   }
 
+  // Whether the browser has any means to play a viewer's stream.
+  get exists() {
+    return !(this.#player instanceof MsePlayer) || MsePlayer.available();
+  }
+
   // It keeps trying all the same.
   get canPlay() {
-    return this.#hasPlayer && (this.showing || this.#gate.unseenMs < UNPLAYABLE_AFTER_MS);
+    return this.exists && (this.showing || this.#gate.unseenMs < UNPLAYABLE_AFTER_MS);
   }
 
   get showing() {
@@ -106,11 +113,12 @@ export class LivePlayer {
   // Call several times a second while video is arriving.
   steer() {
     if (this.#player.failed) this.use(new MsePlayer(this.#open, this.#audience));
-    if (this.#hasPlayer && !this.#rests) this.#player.steer();
+    if (this.exists && !this.#rests) this.#player.steer();
+    this.#showTracks(); // Before a still's player stops, and forgets which picture it shows.
     if (this.seeksStill && this.showing) this.#seekStill(false);
     if (this.showing || this.controls.paused || this.audioOnly || this.picturesStopped || document.hidden) this.#gate.unseenMs = 0;
-    this.controls.soundBlocked = this.#player.soundBlocked;
-    this.#showTracks();
+    if (!this.#player.soundBlocked) this.#unblockedAt = performance.now();
+    this.controls.soundBlocked = performance.now() - this.#unblockedAt > SOUND_START_MS;
     this.cues.advance();
     if (this.showing) this.#wakeLock.renew();
     this.#fitReserve();
@@ -146,10 +154,6 @@ export class LivePlayer {
   #seekStill(seeks) {
     this.seeksStill = seeks;
     this.#obey();
-  }
-
-  get #hasPlayer() {
-    return !(this.#player instanceof MsePlayer) || MsePlayer.available();
   }
 
   // Media Source stops where one of its tracks has no data.
