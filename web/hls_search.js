@@ -47,6 +47,6 @@ export class HlsSearch {
     let { url, text } = await HlsPlayer.find(site, this.#channel, this.#ticket);
     const variant = text?.match(/#EXT-X-STREAM-INF.*\s+(\S+)/)?.[1];
     if (variant) ({ url, text } = await HlsPlayer.read(variant, url));
-    return url && text.replace(/\?.*/g, ""); // A CDN may sign each address anew.
+    return url && text?.replace(/\?.*/g, ""); // A CDN may sign each address anew.
   }
 }

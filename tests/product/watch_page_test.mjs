@@ -179,7 +179,7 @@ test("a page that loses UDP in mid-event goes on through `broadcast`'s web serve
     await show.broadcast("--input", "test", "--upload-kbps", 20_000, "--delay-ms", DELAY_MS, ...(await tlsFlags(show)));
     const home = await internet.home();
     const page = await openPage(show, show.page, { home });
-    await until("it plays from the mesh", async () => (await page.textContent("#badge")) === "Live" && (await page.isHidden("#tunneled")));
+    await until("it plays from the mesh", async () => (await page.textContent("#badge")) === "Live" && (await statusOf(page)).state === "live" && (await page.isHidden("#tunneled")));
     await page.route(/worker\.js|viewer\.wasm/, (request) => request.abort()); // The server that it came from may have died.
     home.blockUdp();
     await until("it has changed its way", () => page.isVisible("#tunneled"));

@@ -30,6 +30,7 @@ const NO_ENTRY = "the replay needs a ticket that is valid, and not in use by ano
 export class Rewind {
   #screen;
   #element;
+  /** @type {Archive} */
   #archive;
   #timeline;
   #gauge = new RungGauge("");
