@@ -6,6 +6,7 @@
 
 #include "origin/archive/archive.h"
 #include "origin/archive/clock_leap.h"
+#include "origin/archive/kept/keeper.h"
 #include "origin/control/seat.h"
 #include "tests/recording/aging.h"
 #include "tests/support/known_issue.h"
@@ -25,7 +26,7 @@ class Numbered : public Shows {
     segment.previous = std::exchange(last, segment.id);
     segment.joint = joint;
     segment.run.term = term_;
-    segment.run = {segment.id, term_, choose_event(data, segment, occasion, leap).value()};
+    segment.run = {segment.id, term_, drawn.value_or(choose_event(data, segment, occasion, leap).value())};
     Archive copies = Archive::open_copies(data, disk).value();
     copies.end_chunk();
     EXPECT_TRUE(copies.commit(std::vector{segment}));
@@ -35,6 +36,7 @@ class Numbered : public Shows {
 
   Duration later{};
   Duration leap{};
+  std::optional<EventId> drawn;
 
  private:
   Term term_ = 0;
@@ -58,21 +60,38 @@ TEST_F(Numbered, ASuccessorWhoseClockIsAnHourFastStaysInTheRecording) {
   EXPECT_TRUE(catalog().notes().breaks.empty());
 }
 
-TEST_F(Numbered, ALongBreakPartsTheRecordingOfALoneServerAndThatOfAPairOnTheNextDay) {
-  run({1});
+TEST_F(Numbered, NoBreakPartsAnEventWithAnId) {
+  const EventId first = run({1});
   later = 20h;
-  EXPECT_EQ(run({1}).ordinal, 2);
+  EXPECT_EQ(run({1}), first);
   later = 21h;
-  EXPECT_EQ(run({1}, Joint::kRestarts).ordinal, 3);
+  EXPECT_EQ(run({1}, Joint::kRestarts), first);
+  EXPECT_EQ(open({.event = "1"}).clips().size(), 3);
+  EXPECT_TRUE(catalog().notes().breaks.empty());
 }
 
-TEST_F(Numbered, TheLeapOfALoneServersClockIsNoPartOfABreak) {
-  const EventId first = run({1}, Joint::kBeginsEvent);
+TEST_F(Numbered, ALongBreakPartsEventsWithoutAnIdButALeapOfTheClockDoesNot) {
+  const EventId first = run({}, Joint::kBeginsEvent);
   later = 80min;
   leap = 1h;
-  EXPECT_EQ(run({1}, Joint::kRestarts), first);
+  EXPECT_EQ(run({}, Joint::kRestarts), first);
   later += 100min;
-  EXPECT_EQ(run({1}, Joint::kRestarts).ordinal, 2);
+  EXPECT_EQ(run({}, Joint::kRestarts).ordinal, 2);
+}
+
+TEST_F(Numbered, WhatWasOnlySpooledBeforeOrAfterALongBreakIsInTheRecording) {
+  later = 1h;
+  run({1});
+  Keeper keeper{{.data = data, .alone = false}, disk};
+  const Footage before = film({.encoder = 2}, 50);
+  const Footage after = film({.encoder = 3}, 50);
+  for (const Cut& cut : before.cuts(0, before.stream.size())) keeper.add_cut(cut);
+  for (const Cut& cut : after.cuts(0, after.stream.size(), 2h)) keeper.add_cut(cut);
+  ASSERT_TRUE(keeper.sweep(kNever));
+  ASSERT_TRUE(write_note(data, end_note(last, kShowBegins + 3h, catalog().events().back().id)));
+  const std::vector<Event> events = open().events();
+  ASSERT_EQ(events.size(), 1);
+  EXPECT_GT(events[0].bytes, before.stream.size() + after.stream.size());
 }
 
 TEST_F(Numbered, ALeapIsKnownOnlyUntilTheNextBoot) {
@@ -83,15 +102,14 @@ TEST_F(Numbered, ALeapIsKnownOnlyUntilTheNextBoot) {
   EXPECT_EQ(read_clock_leap(data, kShowBegins), 0s);
 }
 
-// Nothing tells it from a start an hour after a rehearsal.
-TEST_F(Numbered, KnownIssueALoneServerThatRebootsWithAFastClockPartsItsRecording) {
+TEST_F(Numbered, AnEventThatAnEarlierVersionHasPartedKeepsBothRecordings) {
   run({1}, Joint::kBeginsEvent);
   later = 1h;
-  const EventId second = run({1}, Joint::kRestarts);
-  EXPECT_THAT(open({.event = "last"}).remarks(),
+  drawn = with_number({2, 0xabcULL << 32}, 1);
+  run({1}, Joint::kRestarts);
+  EXPECT_THAT(open({.event = "2"}).remarks(),
               ::testing::Contains(::testing::HasSubstr("no End parts this from event 1")));
-  EXPECT_EQ(open().clips().size(), 2);
-  known_issue([&] { EXPECT_EQ(second.ordinal, 1); });
+  EXPECT_EQ(open({.event = "1"}).clips().size(), 1);
 }
 
 TEST_F(Numbered, OlderVideoGoesToTheEventThatWasEndedAfterIt) {

@@ -295,6 +295,16 @@ TEST_F(Proof, AnEmptyFolderIsWholeOnlyAfterAnEndedEvent) {
   EXPECT_THAT(holes({.event = "last"}), IsEmpty());
 }
 
+TEST_F(Proof, ALongBreakHidesNoPartOfAnEventWithAnIdFromARestoredFolder) {
+  store(run(0, 30, 0));
+  LonePast past{.stored = number(29), .marked = number(49), .marked_at = kShowBegins - 1h, .marked_event = 1};
+  std::vector<Segment> next = run(100, 150, 0);
+  ASSERT_TRUE(past.note_loss(data));
+  past.link(next[0]);
+  ASSERT_TRUE(past.note_break(data, next[0]));
+  EXPECT_THAT(read_notes(data)->breaks, IsEmpty());
+}
+
 // Nobody is left to tell of that end. Nor does an old receipt show a break, since the viewer may have been
 // away.
 TEST_F(Proof, AViewerThatSleptThroughAnEndDoesNotFailTheNextEventInANewFolder) {

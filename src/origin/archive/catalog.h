@@ -9,7 +9,7 @@
 
 namespace mixcast {
 
-// After this long without input, nobody is still waiting, and the next input begins another event.
+// After this long without input, the next input begins another event, unless the API has given it an id.
 inline constexpr Duration kLongestBreak = 30min;
 // Input that nobody has published waits this long for an election.
 inline constexpr Duration kLongestKept = 2min;

@@ -4,7 +4,6 @@
 #include <algorithm>
 #include <sstream>
 
-#include "media/skew.h"
 #include "origin/archive/catalog.h"
 #include "origin/archive/disk.h"
 #include "origin/archive/kept/files.h"
@@ -93,21 +92,23 @@ std::optional<EventId> event_continued_by(const Catalog& catalog, const Segment&
   return std::nullopt;
 }
 
-// A new term may go by another server's clock, so the time since the last run proves no break.
-std::optional<EventId> event_taken_over_by(const Catalog& catalog, const Segment& first, EventNumber number) {
+// Whether etcd, a partner or the key's mark has that event as under way. A new archive counts its ids anew.
+bool has_heard_of(EventNumber number, const Segment& first) {
+  return number_of(first.run.event) == number && first.known.born != EventTime{} &&
+         (first.joint != Joint::kBeginsArchive || first.born - first.known.born <= kLongestBreak);
+}
+
+// Only an End parts one of the API's events, however long its break was, or seems by a wrong clock.
+std::optional<EventId> open_event_with(EventNumber number, const Catalog& catalog, const Segment& first) {
   const StoredRun& run = *catalog.run_below(first.id);
-  if (number == 0 || first.run.term == 0 || run.had_no_partners() || run.follows_end()) return std::nullopt;
+  if (number == 0 || run.follows_end()) return std::nullopt;
   const EventId heard_of = first.run.event;
-  if (heard_of.ordinal > highest_ordinal(catalog)) {
-    const bool is_it = number_of(heard_of) == number && first.born - first.known.born <= kMostClockError;
-    return is_it ? std::optional{heard_of} : std::nullopt;
-  }
-  const auto is_of_term = [&](const StoredRun& each) { return each.id.term == first.run.term; };
-  if (run.event == 0 || std::ranges::any_of(catalog.runs(), is_of_term)) return std::nullopt;
+  if (heard_of.ordinal > highest_ordinal(catalog))
+    return has_heard_of(number, first) ? std::optional{heard_of} : std::nullopt;
+  if (run.event == 0) return std::nullopt;
   const Catalog::Entry& last = catalog.events()[run.event - 1];
-  const bool is_it =
-      last.number == number && !last.end && !last.is_moved && first.born - last.last_born <= kMostClockError;
-  return is_it ? std::optional{with_number(last.id, number)} : std::nullopt;
+  if (last.number != number || last.end || last.is_moved) return std::nullopt;
+  return with_number(last.id, number);
 }
 
 std::optional<EventId> event_before_leap(const Catalog& catalog, const Segment& first, Duration leap) {
@@ -122,7 +123,7 @@ EventId choose_from(const Catalog& catalog, const Segment& first, const Occasion
   const std::uint64_t fresh = Reader{fresh_seed()}.u64() | 1;
   const EventId heard_of = first.run.event;
   std::optional<EventId> id = event_continued_by(catalog, first);
-  if (!id) id = event_taken_over_by(catalog, first, occasion.event);
+  if (!id) id = open_event_with(occasion.event, catalog, first);
   if (!id) id = event_before_leap(catalog, first, leap);
   if (id) {
     if (id->random == 0) id->random = fresh;
@@ -130,8 +131,7 @@ EventId choose_from(const Catalog& catalog, const Segment& first, const Occasion
         number_of(*id) == 0 ? id->ordinal > occasion.closed_ordinal : number_of(*id) == occasion.event;
     if (is_ours || occasion.event == 0) return *id;
     if (first.joint == Joint::kExact) return with_number(*id, occasion.event);
-    if (number_of(heard_of) == occasion.event && first.born - first.known.born <= kLongestBreak)
-      return heard_of;
+    if (has_heard_of(occasion.event, first)) return heard_of;
   }
   const std::uint32_t counted =
       id ? id->ordinal + 1 : catalog.events()[catalog.run_below(first.id)->event].id.ordinal;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "origin/archive/event_number.h"
 #include "origin/archive/high_water.h"
 #include "origin/archive/notes.h"
 
@@ -14,6 +15,7 @@ struct LonePast {
   std::optional<EventTime> marked_at;  // About when that was born.
   SegmentId told = 0;                  // The same as trackers and viewers tell.
   SegmentId ended = 0;                 // All up to this number belongs to events that were ended.
+  EventNumber marked_event = 0;        // And the API's event that it is of.
   bool had_partners = false;           // Its key has had a term.
 
   [[nodiscard]] SegmentId on_disk() const { return std::max(stored, notes.highest()); }

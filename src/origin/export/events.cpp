@@ -55,7 +55,9 @@ class Lister {
   [[nodiscard]] bool is_tail(EventTime born, const Clip* next) const {
     if (events_.empty()) return false;
     const Event& event = events_.back();
-    if (born - event.last_born > kLongestBreak || catalog_.ended_between(event.began(), born)) return false;
+    const bool is_before_end = event.api_id != 0 && (event.ended() || next == nullptr);
+    if (born - event.last_born > kLongestBreak && !is_before_end) return false;
+    if (catalog_.ended_between(event.began(), born)) return false;
     if (!event.published()) return true;
     // A clock that was behind has made the origin wait, so this opens what it published next.
     if (born < event.last_born - kMostSkew && next != nullptr) return false;
@@ -66,8 +68,12 @@ class Lister {
     if (events_.empty() || events_.back().published()) return false;
     const Event& kept = events_.back();
     const bool was_behind = events_.size() > 1 && kept.began() < events_.end()[-2].last_born - kMostSkew;
-    return was_behind ||
-           (clip.born - kept.last_born <= kLongestBreak && !catalog_.ended_between(kept.began(), clip.born));
+    if (was_behind) return true;
+    // Only an End parts one of the API's events.
+    const bool is_of_api = catalog_.events()[catalog_.run_below(clip.segment)->event].number != 0 &&
+                           (events_.size() == 1 || events_.end()[-2].ended());
+    return (is_of_api || clip.born - kept.last_born <= kLongestBreak) &&
+           !catalog_.ended_between(kept.began(), clip.born);
   }
 
   // An event can begin only at a keyframe.

@@ -16,7 +16,7 @@ struct Place {
 };
 
 // One folder holds the rehearsal, the final and next week's too. An event runs to where the organizer ended
-// it, or to a break so long that nobody has waited through it. Kept input counts as if it had been published.
+// it or, without an id of the API, to a long break. Kept input counts as if it had been published.
 struct Event {
   struct Keyframe {
     Place at;

@@ -10,7 +10,7 @@ namespace mixcast {
 [[nodiscard]] std::set<std::string> name_old_keys(const Path& folder, std::span<const Clip> playlist,
                                                   const Catalog& catalog);
 
-// The other recordings of the API's event that has that segment, if a long break has parted it.
+// The other recordings of the API's event that has that segment, if an earlier version has parted it.
 [[nodiscard]] std::vector<std::string> name_other_parts(SegmentId segment, const Catalog& catalog);
 // A hole, if the event of that segment was ended elsewhere, and the archive has yet to say where.
 std::set<std::string> name_missed_end(const Path& folder, SegmentId segment, const Catalog& catalog);
