@@ -29,6 +29,18 @@ TEST(KeyMark, KeepsTheNumberAndTheTermAndNeverFalls) {
   EXPECT_EQ(found.time, EventTime{2h});
 }
 
+TEST(KeyMark, KeepsTheRunningEventBesideTheRest) {
+  const Scratch scratch;
+  KeyMark(scratch / "key", {1}).declare_new();
+  KeyMark mark{scratch / "key", {1}};
+  KeyMark::note_running(scratch / "key", {1}, 4);
+  EXPECT_TRUE(KeyMark(scratch / "key", {1}).key_is_new());
+  mark.advance({700, 3, EventTime{2h}});
+  EXPECT_EQ(KeyMark(scratch / "key", {1}).running(), 4);
+  EXPECT_EQ(KeyMark(scratch / "key", {1}).found().number, 700);
+  EXPECT_EQ(KeyMark(scratch / "key", {2}).running(), 0);
+}
+
 TEST(KeyMark, WarnsOnceWhereItCannotWrite) {
   KeyMark mark{"/dev/null/key", {}};
   ::testing::internal::CaptureStderr();

@@ -125,6 +125,25 @@ describe("events", { concurrency: true }, () => {
     for (const match of [3, 1]) assert.deepEqual(await day.ask(0, "POST", `events/${match}/end`), ended(match, match));
   });
 
+  story("nor does it use the id of an event that had no video", async (day, show) => {
+    const [data, backup] = ["data0", "backup"].map((name) => join(show.folder, name));
+    await day.startAlone();
+    await day.play(1, 0);
+    await day.ask(0, "POST", "events/1/end");
+    cpSync(data, backup, { recursive: true });
+    for (const match of [2, 3]) {
+      await day.ask(0, "PUT", `events/${match}`);
+      await day.ask(0, "POST", `events/${match}/end`);
+    }
+    await day.pair.servers[0].stop();
+    cpSync(join(data, "event.key.used"), join(backup, "event.key.used"));
+    rmSync(data, { recursive: true });
+    renameSync(backup, data);
+    await day.startAlone();
+    assert.equal((await day.ask(0, "GET", "events")).events.at(-1).id, 4);
+    assert.deepEqual(await day.ask(0, "POST", "events/1/end"), ended(1, 1));
+  });
+
   story("an End that only the archive has holds, with its recording", async (day, show) => {
     await day.startAlone();
     const receiver = await Receiver.start(show, day.apis[0]);

@@ -41,12 +41,14 @@ void add_inherited(Ledger& ledger, const Ledger& inherited) {
   }
 }
 
-// A folder that was restored has missed events, and the key's mark names the last that had video.
+// A folder that was restored has missed events. The key's mark names the last with video, and the newest.
 void add_marked(Ledger& ledger, const KeyMark& mark) {
-  const EventId last = mark.found().event;
-  if (ledger.newest() == 0 || number_of(last) <= ledger.newest()) return;
-  ledger.add(number_of(last), {});
-  if (mark.found().number <= mark.ended()) ledger.add(number_of(last), {.recording = last});
+  if (ledger.newest() == 0) return;
+  if (const EventId last = mark.found().event; number_of(last) > ledger.newest()) {
+    ledger.add(number_of(last), {});
+    if (mark.found().number <= mark.ended()) ledger.add(number_of(last), {.recording = last});
+  }
+  if (mark.running() > ledger.running_at(EventTime::max())) ledger.add(mark.running(), {});
 }
 
 EventNumber last_closed(const Ledger& ledger) {
@@ -405,7 +407,11 @@ Result<> EventStore::save(const Ledger& all) {
     ledger.add(event, facts);
   }
   if (ledger == saved_) return {};
-  return write_ledger(config_.data, ledger).map([&] { saved_ = ledger; });
+  return write_ledger(config_.data, ledger).map([&] {
+    saved_ = ledger;
+    if (!etcd_)
+      KeyMark::note_running(config_.key_file, config_.key.channel, ledger.running_at(EventTime::max()));
+  });
 }
 
 // What was found of an event without video says nothing of the recording that it has got since.

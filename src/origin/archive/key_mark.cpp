@@ -10,6 +10,12 @@
 #include "origin/archive/key_file.h"
 
 namespace mixcast {
+namespace {
+
+// Another thread writes the API's event, so that has a line of its own, behind the longest first one.
+constexpr std::size_t kSecondLine = 256;
+
+}  // namespace
 
 KeyMark::KeyMark(const Path& key_file, const ChannelId& channel)
     : path_(key_file.string() + ".used"), prefix_(to_hex(channel) + " ") {
@@ -17,7 +23,10 @@ KeyMark::KeyMark(const Path& key_file, const ChannelId& channel)
   if (!bytes && errno != ENOENT && errno != ENOTDIR && errno != EISDIR && errno != EACCES)
     was_read_ = fail("{}. Remove that file if it is lost for good", bytes.error());
   if (!bytes) return;
-  const std::string line{bytes->begin(), bytes->end()};
+  const std::string text{bytes->begin(), bytes->end()};
+  if (text.size() > kSecondLine && text.substr(kSecondLine).starts_with(prefix_))
+    std::istringstream{text.substr(kSecondLine + prefix_.size())} >> running_;
+  const std::string line = text.substr(0, std::min(text.find('\n'), kSecondLine) + 1);
   if (!line.starts_with(prefix_)) return;
   const Fd writable{::open(path_.c_str(), O_WRONLY | O_CLOEXEC)};
   key_is_new_ = writable && line == line_for_new_key(writable);
@@ -72,6 +81,16 @@ void KeyMark::note_end(const Path& key_file, const ChannelId& channel, SegmentId
   if (!mark.was_read().or_else(warn)) return;
   mark.ended_ = std::max(mark.ended_, last);
   mark.advance({});
+}
+
+void KeyMark::note_running(const Path& key_file, const ChannelId& channel, EventNumber event) {
+  const KeyMark mark{key_file, channel};
+  if (mark.running_ == event) return;
+  const Fd file{::open(mark.path_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600)};
+  const std::string line = fmt::format("{}{:08}\n", mark.prefix_, event);
+  Disk disk;
+  std::ignore = file && disk.write(file, kSecondLine, Bytes{line.begin(), line.end()}) && disk.sync(file) &&
+                disk.sync_entry(mark.path_);
 }
 
 // It names the file's inode, which a copy does not keep.

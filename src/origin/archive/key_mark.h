@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "origin/archive/disk.h"
+#include "origin/archive/event_number.h"
 #include "origin/archive/high_water.h"
 
 namespace mixcast {
@@ -29,6 +30,8 @@ class KeyMark {
   [[nodiscard]] const HighWater& found() const { return found_; }
   // All up to this number belongs to events that were ended.
   [[nodiscard]] SegmentId ended() const { return ended_; }
+  // The API's event that was running, or was the next. It is 0 if the mark does not say.
+  [[nodiscard]] EventNumber running() const { return running_; }
   // A copy of a new key's mark does not count, since the original may have been used. Nor does one that we
   // could not overwrite.
   [[nodiscard]] bool key_is_new() const { return key_is_new_; }
@@ -41,6 +44,8 @@ class KeyMark {
   void advance(HighWater reached);
   // The event has ended with that segment. It is synced.
   static void note_end(const Path& key_file, const ChannelId& channel, SegmentId last);
+  // It is synced, and leaves the rest as it is. Where it cannot write, advance() warns.
+  static void note_running(const Path& key_file, const ChannelId& channel, EventNumber event);
 
  private:
   [[nodiscard]] std::string line_for_new_key(const Fd& file) const;
@@ -50,6 +55,7 @@ class KeyMark {
   Result<> was_read_;
   HighWater found_;
   SegmentId ended_ = 0;
+  EventNumber running_ = 0;
   bool key_is_new_ = false;
   bool is_original_ = false;
   bool lent_ = false;
