@@ -101,7 +101,9 @@ Result<> print_takes(const Path& folder) {
 
 Result<> write_out(const StreamPlayer& play, const ArchiveFlags& flags) {
   if (flags.site.empty() && flags.out.empty() && flags.rung.empty()) return play(print_media);
-  const Remux::Order order{.rung = flags.rung, .namer = std::bind_front(rung_names_at, flags.data)};
+  const auto names = read_rung_names(flags.data);
+  if (!names) return fail("{}", names.error());
+  const Remux::Order order{.rung = flags.rung, .namer = *names};
   const auto write = [](ByteView bytes) { return print(std::as_bytes(bytes)); };
   return (!flags.site.empty() ? past::export_site(play, flags.site, order)
           : flags.out.empty() ? export_stream(play, write, order)

@@ -13,6 +13,7 @@ Recorder::Recorder(const OriginOptions& options, const OriginConfig& config, Pub
                    Archive archive, KeyMark mark)
     : options_(options),
       channel_(config.event.key.channel),
+      is_free_(!config.event.ticket_issuer && !config.event.own_tickets),
       publisher_(publisher),
       lone_past_(config.event.elected ? std::nullopt : std::optional{lone_past(options.data, archive, mark)}),
       archive_(std::move(archive), std::move(mark)) {
@@ -21,16 +22,16 @@ Recorder::Recorder(const OriginOptions& options, const OriginConfig& config, Pub
 
 void Recorder::store(Segment segment) {
   if (lone_past_ && linked_run_ != announcer().first_segment()) link_to_past(segment);
-  if (announcer().pass() != nullptr) note_paid(segment);
+  if (is_free_) note_free(segment);
   archive_.store(std::move(segment), announcer().term());
 }
 
-// A later run without tickets must not open this one to rewind.
-void Recorder::note_paid(const Segment& segment) {
-  const Witness last = std::exchange(last_paid_, {segment.id, segment.born});
-  const bool is_same_term = std::exchange(paid_term_, announcer().term()) == announcer().term();
+// Without a ticket, rewind serves only runs with this note, so that a lost one gives nothing away.
+void Recorder::note_free(const Segment& segment) {
+  const Witness last = std::exchange(last_free_, {segment.id, segment.born});
+  const bool is_same_term = std::exchange(free_term_, announcer().term()) == announcer().term();
   if (is_same_term && segment.id == last.number + 1 && segment.born - last.born <= kLongestBreak) return;
-  const Note note{NoteKind::kPaid, segment.id};
+  const Note note{NoteKind::kFree, segment.id};
   if (!lone_past_) return publisher_.partnership()->member().copier().note_term(note);
   write_note(options_.data, note).or_else(warn);
 }

@@ -25,17 +25,18 @@ class Recorder {
 
  private:
   void link_to_past(Segment& first);
-  void note_paid(const Segment& segment);
+  void note_free(const Segment& segment);
   [[nodiscard]] EventId event_of(SegmentId last) const;
   [[nodiscard]] const Announcer& announcer() const { return publisher_.origin().announcer(); }
 
   const OriginOptions& options_;
   ChannelId channel_;
+  bool is_free_;
   Publisher& publisher_;
   std::optional<LonePast> lone_past_;
   std::optional<SegmentId> linked_run_;  // Its first segment is joined to that. After a rival, a new one.
-  Witness last_paid_;
-  Term paid_term_ = 0;
+  Witness last_free_;
+  Term free_term_ = 0;
   ArchiveThread archive_;
 };
 

@@ -13,6 +13,7 @@ struct Recorded {
   Path folder = scratch / "data";
   EventKey key = real_crypto().event_key({1});
   EventId event{1, 0xabc};
+  bool is_free = true;
   Disk disk;
   Archive own = Archive::open(folder, disk).value();
   Archive copies = Archive::open_copies(folder, disk).value();
@@ -31,8 +32,15 @@ struct Recorded {
     segments.front().joint = joint;
     return segments;
   }
-  void store(std::span<const Segment> segments) { ASSERT_TRUE(own.commit(segments)); }
+  void note_free(const Segment& of_run) const {
+    ASSERT_TRUE(!is_free || write_note(folder, NoteKind::kFree, of_run.run.first));
+  }
+  void store(std::span<const Segment> segments) {
+    note_free(segments.front());
+    ASSERT_TRUE(own.commit(segments));
+  }
   void copy(std::span<const Segment> segments) {
+    note_free(segments.front());
     ASSERT_TRUE(copies.commit(segments));
     copies.end_chunk();
   }

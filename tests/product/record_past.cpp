@@ -4,6 +4,7 @@
 
 #include "media/cutter.h"
 #include "origin/archive/archive.h"
+#include "origin/archive/notes.h"
 
 using namespace mixcast;
 
@@ -13,6 +14,7 @@ int main(int argc, char** argv) {
   Archive archive = Archive::open(argv[1], disk).value();
   const EventTime began = wall_clock() - std::stoi(argv[2]) * 1s;
   const RunId run{began.time_since_epoch() / 1ms, 0, {1, Reader{fresh_seed()}.u64() | 1}};
+  MIXCAST_CHECK(write_note(argv[1], NoteKind::kFree, run.first));
   Cutter cutter;
   SegmentId last = 0;
   const auto commit = [&] {

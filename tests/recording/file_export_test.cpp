@@ -259,9 +259,17 @@ TEST(RungNames, EachEventHasThoseOfItsOwnStart) {
   ASSERT_TRUE(note_rung_names(folder / "", kShowBegins, {"hd", "sd"}));
   ASSERT_TRUE(note_rung_names(folder / "", kShowBegins + 1h, {"uhd", "hd"}));
   ASSERT_TRUE(note_rung_names(folder / "", kShowBegins + 2h, {}));
-  EXPECT_THAT(rung_names_at(folder / "", kShowBegins - 1min), ElementsAre("hd", "sd"));
-  EXPECT_THAT(rung_names_at(folder / "", kShowBegins + 61min), ElementsAre("uhd", "hd"));
-  EXPECT_THAT(rung_names_at(folder / "", kShowBegins + 3h), ElementsAre());
+  const RungNames names = read_rung_names(folder / "").value();
+  EXPECT_THAT(names(kShowBegins - 1min), ElementsAre("hd", "sd"));
+  EXPECT_THAT(names(kShowBegins + 61min), ElementsAre("uhd", "hd"));
+  EXPECT_THAT(names(kShowBegins + 3h), ElementsAre());
+}
+
+TEST(RungNames, AFileThatCannotBeReadDoesNotPassForNone) {
+  const Scratch folder;
+  EXPECT_TRUE(read_rung_names(folder / ""));
+  std::filesystem::create_symlink("rung-names", folder / "rung-names");
+  EXPECT_FALSE(read_rung_names(folder / ""));
 }
 
 }  // namespace

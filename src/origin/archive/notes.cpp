@@ -11,7 +11,7 @@ namespace {
 
 constexpr std::array kExtensions{".end",    ".stop",  ".reached", ".break",  ".floor", ".began", ".open",
                                  ".closed", ".over",  ".time",    ".leave",  ".ahead", ".seen",  ".cutoff",
-                                 ".met",    ".blank", ".blind",   ".opened", ".paid"};
+                                 ".met",    ".blank", ".blind",   ".opened", ".free",  ".apart", ".goodbye"};
 
 Path path_of(const Path& folder, const Note& note) { return folder / name_of(note); }
 

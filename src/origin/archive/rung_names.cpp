@@ -4,7 +4,6 @@
 
 #include <fstream>
 #include <iterator>
-#include <optional>
 #include <sstream>
 
 namespace mixcast {
@@ -15,7 +14,7 @@ Path file_in(const Path& folder) { return folder / "rung-names"; }
 }  // namespace
 
 Result<> note_rung_names(const Path& folder, EventTime now, const std::vector<std::string>& names) {
-  if (rung_names_at(folder, EventTime::max()) == names) return {};
+  if (const auto noted = read_rung_names(folder); noted && (*noted)(EventTime::max()) == names) return {};
   // It begins with the line break, in case a crash has torn the line before.
   std::ofstream file{file_in(folder), std::ios::app};
   file << fmt::format("\n{} {}", now.time_since_epoch() / 1ms, fmt::join(names, " ")) << std::flush;
@@ -23,16 +22,23 @@ Result<> note_rung_names(const Path& folder, EventTime now, const std::vector<st
   return {};
 }
 
-std::vector<std::string> rung_names_at(const Path& folder, EventTime time) {
-  std::optional<std::vector<std::string>> names;
-  std::ifstream file{file_in(folder)};
-  for (std::string line; std::getline(file, line);) {
+Result<RungNames> read_rung_names(const Path& folder) {
+  const auto bytes = read_file(file_in(folder), SIZE_MAX);
+  if (!bytes) return errno == ENOENT ? Result<RungNames>{} : fail("{}", bytes.error());
+  RungNames names;
+  std::istringstream text{std::string{bytes->begin(), bytes->end()}};
+  for (std::string line; std::getline(text, line);) {
     std::istringstream words{line};
-    std::int64_t since_ms = 0;
-    if (words >> since_ms && (!names || since_ms <= time.time_since_epoch() / 1ms))
-      names.emplace(std::istream_iterator<std::string>{words}, std::istream_iterator<std::string>{});
+    if (std::int64_t ms = 0; words >> ms && ms >> 48 == 0)
+      names.starts.push_back({EventTime{ms * 1ms}, {std::istream_iterator<std::string>{words}, {}}});
   }
-  return names.value_or(std::vector<std::string>{});
+  return names;
+}
+
+std::vector<std::string> RungNames::operator()(EventTime time) const {
+  if (starts.empty()) return {};
+  const auto has_begun = [&](const auto& start) { return start.first <= time; };
+  return std::find_if(starts.rbegin(), starts.rend() - 1, has_begun)->second;
 }
 
 }  // namespace mixcast

@@ -5,12 +5,19 @@
 
 #include "platform/os/system.h"
 
-// The names of a ladder's rungs are flags of the origin, and not in the stream. So the archive's file
-// `rung-names` has a line for each start that changed them: the time in ms, and the names.
 namespace mixcast {
 
+// The names of a ladder's rungs are flags of the origin, and not in the stream. So the archive's file
+// `rung-names` has a line for each start that changed them: the time in ms, and the names.
+struct RungNames {
+  std::vector<std::pair<EventTime, std::vector<std::string>>> starts;
+
+  // Those of the latest start before that time. For a time before all, as a standby may have copied, the
+  // first.
+  std::vector<std::string> operator()(EventTime time) const;
+};
+
+Result<RungNames> read_rung_names(const Path& folder);
 Result<> note_rung_names(const Path& folder, EventTime now, const std::vector<std::string>& names);
-// Those of the latest start before that time. For a time before all, as a standby may have copied, the first.
-[[nodiscard]] std::vector<std::string> rung_names_at(const Path& folder, EventTime time);
 
 }  // namespace mixcast

@@ -48,14 +48,16 @@ class SliceCutter final : public ArchiveSource {
     std::unique_lock lock{mutex_};
     Horizon horizon = horizon_;  // Before the map, which then has all that it speaks of.
     lock.unlock();
-    auto map = EventMap::read(options_.folder, before->map);
-    if (!map) return {};
+    auto map =
+        EventMap::read(options_.folder, before->map, is_open_ ? EventMap::Runs::kFree : EventMap::Runs::kAll);
+    const auto names = read_rung_names(options_.folder);
+    if (!map || !names) return {};
     if (map->is_closed()) horizon = {.may_lack_event = horizon.may_lack_event};
     const bool is_on = !map->keyframes().empty() && !was_over(*map->event());
     if (is_on && horizon.published.number == 0) return {};
-    const Head head = is_on ? head_of(*map, horizon.published, before->head) : Head{.to = opened_};
+    const Head head = is_on ? head_of(*map, *names, horizon.published, before->head) : Head{.to = opened_};
     lock.lock();
-    view_ = std::make_shared<const View>(View{std::move(*map), head, horizon.settled});
+    view_ = std::make_shared<const View>(View{std::move(*map), *names, head, horizon.settled});
     if (head.event.empty() && horizon.may_lack_event) return {};
     return {Kind::kFound, sign_head(options_.key, head), false, head};
   }
@@ -63,7 +65,7 @@ class SliceCutter final : public ArchiveSource {
   Answer fetch_slice(const std::string& /*folder*/, const SliceName& name, const std::stop_token& stop,
                      const http::Client::Progress& /*progress*/) override {
     const std::shared_ptr<const View> held = view();
-    const auto& [map, head, settled] = *held;
+    const auto& [map, names, head, settled] = *held;
     if (!head.covers(name)) return {Kind::kAbsent};
     // So the past takes at most two cores, however many ask.
     const std::scoped_lock turn{cores_[next_core_++ % cores_.size()]};
@@ -80,8 +82,8 @@ class SliceCutter final : public ArchiveSource {
     if (end < map.keyframes().size()) slice.next = slot_at(map.keyframes()[end].born);
     if (first < end)
       slice.segments =
-          RungSlicer{names_at(map, first), std::move(lead_in.segments), std::move(own.segments)}.versions_of(
-              name.rung);
+          RungSlicer{names(map.keyframes()[first].born), std::move(lead_in.segments), std::move(own.segments)}
+              .versions_of(name.rung);
     limit_size(slice.segments);
     return {Kind::kFound, sign_slice(options_.key, name, slice), slice.is_final};
   }
@@ -89,6 +91,7 @@ class SliceCutter final : public ArchiveSource {
  private:
   struct View {
     EventMap map;
+    RungNames names;  // For video without a label.
     Head head;
     EventTime settled;
   };
@@ -112,7 +115,8 @@ class SliceCutter final : public ArchiveSource {
            opened_;
   }
 
-  [[nodiscard]] Head head_of(const EventMap& map, Witness published, const Head& before) const {
+  [[nodiscard]] Head head_of(const EventMap& map, const RungNames& names, Witness published,
+                             const Head& before) const {
     const Catalog::Entry& event = *map.event();
     const EventTime last_born =
         std::min(event.last_born, event.end ? event.end->time.value_or(event.last_born) : event.last_born);
@@ -121,9 +125,7 @@ class SliceCutter final : public ArchiveSource {
         ended ? map.keyframes().size() : map.keyframe_from(published.born - kRepublished);
     if (offered == 0) return {.to = opened_};
     const EventTime newest = map.keyframes()[offered - 1].born;
-    EventTime from = newest - options_.window;
-    if (is_open_ && map.paid_until()) from = std::max(from, start_of(slot_at(*map.paid_until()) + 1));
-    if (from > newest) return {.to = opened_};
+    const EventTime from = newest - options_.window;
     Head head{.event = fmt::format("{}-{:016x}", event.id.ordinal, event.id.random),
               .began = event.began,
               .from = map.keyframes()[map.keyframe_from(from)].born,
@@ -134,24 +136,20 @@ class SliceCutter final : public ArchiveSource {
               .window = options_.window,
               .cdn = options_.cdn};
     if (head.event == before.event) head.rungs = before.rungs;
-    if (head.rungs.empty() || head.to != before.to) add_rungs(head.rungs, map);
+    if (head.rungs.empty() || head.to != before.to) add_rungs(head.rungs, map, names);
     return head;
   }
 
   // A rung that the encoder has dropped stays on offer, since the past has it.
-  void add_rungs(Ladder& known, const EventMap& map) const {
+  static void add_rungs(Ladder& known, const EventMap& map, const RungNames& names) {
+    const auto names_at = [&](std::size_t keyframe) { return names(map.keyframes()[keyframe].born); };
     const std::size_t first = std::max<std::size_t>(map.keyframes().size(), 2) - 2;
-    Ladder rungs = rungs_on_offer(RungSlicer{names_at(map, first), read_lead_in(map, first).segments,
+    Ladder rungs = rungs_on_offer(RungSlicer{names_at(first), read_lead_in(map, first).segments,
                                              map.read_between(first, first + 1).segments}
                                       .ladder());
     // The lead-in may be another ladder's.
-    const bool is_mixed = first > 0 && !known.empty() && names_at(map, first - 1) != names_at(map, first);
+    const bool is_mixed = first > 0 && !known.empty() && names_at(first - 1) != names_at(first);
     if (rungs.size() >= known.size() && !is_mixed) known = std::move(rungs);
-  }
-
-  // For video without a label: the names that the rungs had when that keyframe was born.
-  [[nodiscard]] std::vector<std::string> names_at(const EventMap& map, std::size_t keyframe) const {
-    return rung_names_at(options_.folder, map.keyframes()[keyframe].born);
   }
 
   const ArchiveOptions options_;

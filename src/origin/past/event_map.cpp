@@ -3,8 +3,24 @@
 #include <ranges>
 
 namespace mixcast::past {
+namespace {
 
-Result<EventMap> EventMap::read(const Path& folder, const EventMap& before) {
+// Any other run is a hole, since its note may yet come.
+void keep_free(Stretches& stretches, const Catalog& catalog) {
+  for (const Stretch& each : std::exchange(stretches.all, {})) {
+    if (catalog.notes().of_terms.contains({NoteKind::kFree, catalog.run_below(each.first)->id.first})) {
+      stretches.all.push_back(each);
+    } else if (stretches.all.empty()) {
+      stretches.has_beginning = false;
+    } else {
+      stretches.all.back().precedes_hole = true;
+    }
+  }
+}
+
+}  // namespace
+
+Result<EventMap> EventMap::read(const Path& folder, const EventMap& before, Runs served) {
   // The notes come first: an end is noted only after its last segment is stored.
   auto notes = read_notes(folder);
   if (!notes) return fail("{}", notes.error());
@@ -22,12 +38,8 @@ Result<EventMap> EventMap::read(const Path& folder, const EventMap& before) {
   map.is_closed_ = catalog.holds_all_of(catalog.events().back());
   const auto lowest = std::ranges::find(catalog.runs(), catalog.events().size() - 1, &StoredRun::event);
   map.lowest_ = lowest != catalog.runs().end() ? lowest->first : 0;
-  for (const StoredRun& run : catalog.runs()) {
-    if (run.event + 1 == catalog.events().size() &&
-        catalog.notes().of_terms.contains({NoteKind::kPaid, run.id.first}))
-      map.paid_until_ = std::max(map.paid_until_.value_or(run.last_born), run.last_born);
-  }
   Stretches stretches = find_stretches(catalog);
+  if (served == Runs::kFree) keep_free(stretches, catalog);
   map.stretches_ = std::move(stretches.all);
   map.has_beginning_ = stretches.has_beginning;
   for (ChunkSummary& chunk : *chunks) map.add_chunk(std::move(chunk), before);

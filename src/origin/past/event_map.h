@@ -18,8 +18,10 @@ class EventMap {
     bool is_whole = true;
   };
 
+  enum class Runs { kAll, kFree };
+
   // `before` saves reading again the chunks that the archive's index lacks.
-  [[nodiscard]] static Result<EventMap> read(const Path& folder, const EventMap& before);
+  [[nodiscard]] static Result<EventMap> read(const Path& folder, const EventMap& before, Runs served);
 
   // Nothing if the archive is empty.
   [[nodiscard]] const std::optional<Catalog::Entry>& event() const { return event_; }
@@ -27,8 +29,6 @@ class EventMap {
   [[nodiscard]] bool has_beginning() const { return has_beginning_; }
   // Whether it has ended, and all of it is here.
   [[nodiscard]] bool is_closed() const { return is_closed_; }
-  // The last birth in a run for ticket holders, if the event has had one.
-  [[nodiscard]] std::optional<EventTime> paid_until() const { return paid_until_; }
   // In the order of play, which is that of their births.
   [[nodiscard]] const std::vector<Keyframe>& keyframes() const { return keyframes_; }
   // The place of the first that is born then or later.
@@ -45,7 +45,6 @@ class EventMap {
   SegmentId lowest_ = 0;
   bool has_beginning_ = false;
   bool is_closed_ = false;
-  std::optional<EventTime> paid_until_;
   std::vector<Stretch> stretches_;
   std::map<std::string, ChunkSummary> chunks_;  // By path. Each has all its keyframes.
   std::vector<Keyframe> keyframes_;
