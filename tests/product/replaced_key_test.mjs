@@ -60,10 +60,23 @@ describe("An encoder that a server admitted without etcd", { concurrency: true }
     assert.deepEqual(blamed(show), ["1.oldkey"]);
   });
 
-  story("is no hole if its key was replaced only later", async (day, show) => {
+  story("is a hole until its server knows, and none if its key was replaced only later", async (day, show) => {
     await playUnheard(day);
+    await sleep(2000);
+    const program = show.mixcast("archive", "export", "--data", "data1", "--out", "early.ts");
+    assert.equal(await program.exited, 1);
+    assert.match(program.err, /may have used a replaced stream key/);
     await restartAfter(day, () => setKey(day, "the-next-crews-key"));
     await until("it is judged", () => readdirSync(join(show.folder, "data1/admitted")).length === 0);
     assert.deepEqual(blamed(show), []);
+  });
+
+  story("is no hole while its server hears the partner", async (day, show) => {
+    await day.start(0, 1);
+    await day.elected();
+    signalEtcd(day, "SIGSTOP");
+    await day.play(1, 0, 1);
+    await until("both have judged it", () => ["data0", "data1"].every((data) => readdirSync(join(show.folder, data, "admitted")).length === 0));
+    signalEtcd(day, "SIGCONT");
   });
 });

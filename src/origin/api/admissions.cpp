@@ -41,15 +41,16 @@ bool is_stored(const Ledger& blamed, const Path& data) {
 
 Result<Ledger> Admissions::judge(const Snapshot& now, const Ledger& events, Duration clock_offset) const {
   Ledger found;
-  if (now.lacks_key || now.current_at <= kLongAgo) return found;
+  if (now.lacks_key) return found;
   const auto all = list_admissions(folder());
   if (!all) return fail("{}", all.error());
   for (const auto& [file, time, digest] : *all) {
-    bool is_settled = true;
+    bool is_settled = now.current_at > kLongAgo;
     if (digest == sha256_hex(bytes_of(now.stream_key))) {
       is_settled = time < by_wall_clock(now.key_checked_at);
     } else if (const auto replaced = now.settings.key_replaced_at(digest);
-               replaced && time > std::max(*replaced, by_wall_clock(old_key_held_at_)) + kClockDoubt) {
+               is_settled && replaced &&
+               time > std::max(*replaced, by_wall_clock(old_key_held_at_)) + kClockDoubt) {
       auto blamed = blame(time + clock_offset, events);
       if (!blamed) return blamed;
       found.add(*blamed);
@@ -58,6 +59,17 @@ Result<Ledger> Admissions::judge(const Snapshot& now, const Ledger& events, Dura
     if (is_settled) ::unlink(file.c_str());
   }
   return found;
+}
+
+// A server that is in touch settles one sooner.
+Result<std::vector<EventTime>> Admissions::unsettled() const {
+  return list_admissions(folder()).map([](const std::vector<Admission>& all) {
+    std::vector<EventTime> times;
+    for (const Admission& each : all) {
+      if (std::chrono::abs(wall_clock() - each.time) > kClockDoubt) times.push_back(each.time);
+    }
+    return times;
+  });
 }
 
 // A server that had missed an End too may have stored that video in the event before.

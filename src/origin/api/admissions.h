@@ -16,6 +16,8 @@ class Admissions {
   // Gives `old_key` for each event in which one came after its key had been replaced. Its file stays until
   // the ledger on the disk says so. `clock_offset` is the event clock less the wall clock.
   [[nodiscard]] Result<Ledger> judge(const Snapshot& now, const Ledger& events, Duration clock_offset) const;
+  // When those came that have yet to be judged.
+  [[nodiscard]] Result<std::vector<EventTime>> unsettled() const;
   // When the key changes: etcd still had the last one then, whatever a partner's clock says.
   void note_old_key_held(Instant at) { old_key_held_at_ = at; }
 

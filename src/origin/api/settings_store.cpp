@@ -78,6 +78,15 @@ void SettingsStore::note_partners(const standby::ApiProgress& theirs) {
   });
 }
 
+void SettingsStore::note_partners_heard(Instant at) {
+  // Heartbeats tell of a new key within this time.
+  post([this, checked = at - 2s] {
+    if (now()->lacks_key || checked <= key_checked_at_) return;
+    key_checked_at_ = checked;
+    publish(with_own_changes(settings_));
+  });
+}
+
 void SettingsStore::post(std::function<void()> job) {
   const std::scoped_lock lock{mutex_};
   jobs_.push_back(std::move(job));

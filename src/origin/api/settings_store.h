@@ -62,6 +62,8 @@ class SettingsStore {
 
   // By their heartbeats. It tells a server without etcd what it lacks.
   void note_partners(const standby::ApiProgress& theirs);
+  // All of them are heard, and so none has replaced the key without that showing.
+  void note_partners_heard(Instant at);
   // Waits for all that has been asked. Later requests are not carried out.
   void finish() { thread_ = {}; }
 

@@ -116,6 +116,7 @@ void Station::note_standby(const standby::Status& status) {
   if (std::exchange(partners_, status.partners_api) != status.partners_api)
     controls_.store->note_partners(partners_);
   if (std::exchange(heard_, status.heard) != status.heard) controls_.events->note_heard(heard_);
+  if (status.is_level) controls_.store->note_partners_heard(host_now());
   if (status.is_level) controls_.events->note_level(host_now(), status.in_office);
   seat_.note(host_now(), status, controls_.events->now()->ledger);
   take_seat();

@@ -1,11 +1,17 @@
 #include "origin/export/ledger_words.h"
 
+#include "media/skew.h"
+#include "origin/api/admissions.h"
 #include "origin/archive/missed_ends.h"
+#include "origin/export/excerpt.h"
 
 namespace mixcast {
 
 std::set<std::string> name_old_keys(const Path& folder, std::span<const Clip> playlist,
                                     const Catalog& catalog) {
+  // Before the ledger, which has the verdict before an admission is removed.
+  const auto admitted = api::Admissions{folder}.unsettled();
+  if (!admitted) return {admitted.error()};
   const auto ledger = read_ledger(folder);
   if (!ledger) return {ledger.error()};
   std::set<EventNumber> events;
@@ -20,6 +26,15 @@ std::set<std::string> name_old_keys(const Path& folder, std::span<const Clip> pl
         fmt::format("the API's event {} may have video that was sent with a replaced stream key, to a server "
                     "that had missed the change",
                     event));
+  }
+  for (const EventTime time : *admitted) {
+    if (playlist.empty() || time > playlist.back().born + kUsualSkew ||
+        catalog.ended_between(time, playlist.front().born))
+      continue;
+    named.insert(
+        fmt::format("the encoder that came at {} may have used a replaced stream key; run this server "
+                    "until it has reached etcd or its partner",
+                    to_local_time(time)));
   }
   return named;
 }

@@ -6,7 +6,7 @@
 // What an export has to say because of the API's events.
 namespace mixcast {
 
-// A hole for each event of that playlist in which an encoder got in by a replaced stream key.
+// A hole for each event of that playlist in which an encoder got in by a replaced stream key, or may have.
 [[nodiscard]] std::set<std::string> name_old_keys(const Path& folder, std::span<const Clip> playlist,
                                                   const Catalog& catalog);
 
