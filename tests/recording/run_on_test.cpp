@@ -1,12 +1,11 @@
 // Match 1's encoder runs on at a server that is cut off, while its partner ends that and records match 2.
 
 #include "tests/recording/kept.h"
-#include "tests/support/known_issue.h"
 
 namespace mixcast::testing {
 namespace {
 
-using ::testing::Each;
+using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 using ::testing::IsEmpty;
 
@@ -29,9 +28,10 @@ class RunOn : public Kept {
     return cuts;
   }
   // As that term's run, of which so many segments are here already.
-  void record(const std::vector<Cut>& cuts, Term of_term, std::uint32_t event, int stored = 0) {
+  void record(const std::vector<Cut>& cuts, Term of_term, std::uint32_t event, int stored = 0,
+              Joint joint = Joint::kFollowsEnd) {
     std::vector<Segment> run = numbered(cuts, of_term, last);
-    run.front().joint = event == 1 ? Joint::kUnsaid : Joint::kFollowsEnd;
+    run.front().joint = event == 1 ? Joint::kUnsaid : joint;
     for (std::size_t i = 0; i < run.size(); ++i) {
       run[i].run = {run.front().id, of_term, with_number({event}, event)};
       run[i].source = cuts[i].source;
@@ -45,9 +45,8 @@ class RunOn : public Kept {
   void expect_both_matches() const {
     EXPECT_THAT(holes({.event = "1"}), IsEmpty());
     EXPECT_TRUE(exports(show.frames(0, 50), {.event = "1"}));
-    const std::set<std::string> named = holes({.event = "2"});
-    EXPECT_THAT(named, Each(HasSubstr("only the servers' clocks")));
-    known_issue([&] { EXPECT_THAT(named, IsEmpty()); });
+    EXPECT_THAT(holes({.event = "2"}), IsEmpty());
+    EXPECT_TRUE(exports(second.stream, {.event = "2"}));
   }
 
   Footage second = film({.encoder = 2, .silent = true, .remuxed = true}, 45);
@@ -55,8 +54,6 @@ class RunOn : public Kept {
 
 TEST_F(RunOn, WhatACutOffPrimaryStoredLeavesTheNextMatchAsItWas) {
   record(take(show, TakeId{1}, 0, 400), 1, 1, 50);
-  EXPECT_TRUE(exports(second.frames(0, kGop), {.event = "2"}) || exports(second.stream, {.event = "2"}));
-  known_issue([&] { EXPECT_TRUE(exports(second.stream, {.event = "2"})); });
   expect_both_matches();
 }
 
@@ -64,8 +61,30 @@ TEST_F(RunOn, WhatACutOffStandbySpooledLeavesTheNextMatchAsItWas) {
   start(false);
   for (const Cut& cut : take(show, TakeId{3}, 0, 400)) keeper->add_cut(cut);
   sweep();
-  EXPECT_TRUE(exports(second.stream, {.event = "2"}));
   expect_both_matches();
+}
+
+TEST_F(RunOn, ItDoesNotOpenAMatchThatWasBegunBeforeItsEncoderCame) {
+  ASSERT_TRUE(
+      write_note(folder, NoteKind::kOpened, (kShowBegins + 100 * kFrameTime).time_since_epoch() / 1ms));
+  start(false);
+  for (const Cut& cut : take(show, TakeId{3}, 0, 400)) keeper->add_cut(cut);
+  sweep();
+  expect_both_matches();
+}
+
+TEST_F(RunOn, AGapInTheNextMatchIsAHoleAndIsNotFilledFromIt) {
+  const Footage third = film({.encoder = 3, .silent = true, .remuxed = true}, 200);
+  show = film({.remuxed = true}, 700);
+  record(take(third, TakeId{4}, 0, 2 * kGop, 400 * kFrameTime), 4, 3);
+  record(take(third, TakeId{5}, 5 * kGop, 7 * kGop, 400 * kFrameTime), 6, 3, 0, Joint::kLoose);
+  end_at(690);
+  const Excerpt match{.event = "3"};
+  ASSERT_THAT(holes(match), IsEmpty());
+  const std::size_t clips = Recording::open(folder, match)->clips().size();
+  record(take(show, TakeId{1}, 0, 700), 1, 1, 50);
+  EXPECT_THAT(holes(match), ElementsAre(HasSubstr("frames may be missing")));
+  EXPECT_EQ(Recording::open(folder, match)->clips().size(), clips);
 }
 
 }  // namespace

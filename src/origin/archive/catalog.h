@@ -89,6 +89,8 @@ class Catalog {
   // Oldest first, also those of which only notes are left.
   [[nodiscard]] const std::vector<Entry>& events() const { return events_; }
   [[nodiscard]] const Notes& notes() const { return notes_; }
+  // Less those that a run has taken back.
+  [[nodiscard]] const std::set<EventTime>& times_of_ends() const { return times_; }
 
   // The run that begins at that number or next below it. Each of the three may return null.
   [[nodiscard]] const StoredRun* run_below(SegmentId number) const;

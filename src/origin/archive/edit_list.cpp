@@ -73,8 +73,8 @@ class Draft {
  public:
   explicit Draft(std::span<const Log> logs) : takes_(logs), scenes_(takes_), order_(takes_, scenes_) {}
 
-  EditList write() {
-    const joiner::Sequence sequence = joiner::sequence_of(order_);
+  EditList write(const joiner::Borders& borders) {
+    const joiner::Sequence sequence = joiner::sequence_of(order_, borders);
     list_.guesses = sequence.guesses;
     list_.skew = scenes_.skew();
     std::ranges::copy(scenes_.guesses(), std::back_inserter(list_.guesses));
@@ -295,13 +295,13 @@ Log Editor::close(const OpenLog& open) const {
   return std::move(log);
 }
 
-EditList Editor::finish() const {
+EditList Editor::finish(const joiner::Borders& borders) const {
   std::vector<Log> logs;
   for (const auto* all : {&runs_, &spares_}) {
     for (const OpenLog& open : *all) logs.push_back(close(open));
   }
   const auto [of_clocks, repeats] = joiner::put_on_one_clock(logs, kLongestBreak);
-  EditList list = Draft{logs}.write();
+  EditList list = Draft{logs}.write(borders);
   list.repeats = repeats;
   list.guesses.insert(list.guesses.end(), of_clocks.begin(), of_clocks.end());
   std::ranges::sort(list.guesses, {}, &Guess::from);

@@ -9,6 +9,7 @@
 #include "media/skew.h"
 #include "origin/join/clocks.h"
 #include "origin/join/log.h"
+#include "origin/join/overruns.h"
 
 namespace mixcast {
 
@@ -50,7 +51,8 @@ class Editor {
   void add(const Segment& segment);
   // The cuts of one file of kept input. Returns their stretch.
   std::size_t add_kept(std::span<const Segment> cuts, bool continues);
-  [[nodiscard]] EditList finish() const;
+  // With `borders`, no event has what has run on from an earlier one.
+  [[nodiscard]] EditList finish(const joiner::Borders& borders = {}) const;
 
  private:
   struct OpenLog {

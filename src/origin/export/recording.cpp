@@ -52,8 +52,10 @@ struct Reading {
   Result<> outcome;
 };
 
+enum class Wanted { kAll, kOneEvent };
+
 Result<Reading> read_runs(const Path& folder, std::span<const ChunkSummary> chunks, SegmentRange numbers,
-                          Notes notes, Editor& editor, const SegmentVisitor& visit) {
+                          Wanted wanted, Notes notes, Editor& editor, const SegmentVisitor& visit) {
   const auto run_notes = read_run_notes(folder);
   StoredRuns runs;
   for (ChunkSummary chunk : chunks) {
@@ -78,7 +80,10 @@ Result<Reading> read_runs(const Path& folder, std::span<const ChunkSummary> chun
   if (!later) return fail("{}", later.error());
   notes.pruned += later->pruned;
   return make_catalog(folder, std::move(runs), std::move(notes), run_notes).map([&](Catalog catalog) {
-    return Reading{std::move(catalog), editor.finish(), std::move(outcome)};
+    const joiner::Borders borders{
+        catalog.times_of_ends(), [&](const Clip& clip) { return catalog.overruns(clip.segment, clip.born); }};
+    EditList list = editor.finish(wanted == Wanted::kOneEvent ? borders : joiner::Borders{});
+    return Reading{std::move(catalog), std::move(list), std::move(outcome)};
   });
 }
 
@@ -150,7 +155,8 @@ Result<Recording> Recording::open(const Path& folder, const Excerpt& excerpt, co
   const auto go_on = [&](const Segment&) {
     return stop.stop_requested() ? fail("the read was stopped") : Result<>{};
   };
-  auto reading = read_runs(folder, *chunks, scope.numbers, evidence->notes, editor, go_on);
+  const Wanted wanted = excerpt.event.empty() ? Wanted::kAll : Wanted::kOneEvent;
+  auto reading = read_runs(folder, *chunks, scope.numbers, wanted, evidence->notes, editor, go_on);
   if (!reading) return fail("{}", reading.error());
   auto& [catalog, list, read] = *reading;
   if (!read && (list.clips.empty() || stop.stop_requested())) return fail("{}", read.error());
@@ -415,7 +421,7 @@ Result<std::set<std::string>> list_segments(const Path& folder, const SegmentVis
   if (!evidence) return fail("{}", evidence.error());
   Editor editor;
   Result<> visited;
-  const auto reading = read_runs(folder, {}, {}, evidence->notes, editor,
+  const auto reading = read_runs(folder, {}, {}, Wanted::kAll, evidence->notes, editor,
                                  [&](const Segment& segment) { return visited = visit(segment); });
   if (!reading) return fail("{}", reading.error());
   const auto& [catalog, list, read] = *reading;

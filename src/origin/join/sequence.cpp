@@ -18,6 +18,8 @@ Guess between(const Moment& one, const Moment& other) {
 std::set<const Moment*> covered_in(const Moments& all) {
   std::set<const Moment*> covered;
   std::map<std::size_t, SegmentId> running;
+  Moments present = all;
+  std::ranges::sort(present);
   for (auto moment = all.begin(); moment != all.end(); ++moment) {
     const std::size_t scene = (*moment)->scene();
     const SegmentId rank = (*moment)->elected().rank();
@@ -29,7 +31,8 @@ std::set<const Moment*> covered_in(const Moments& all) {
       if (is_published(*--each) || (*moment)->born() - (*each)->born() > kUsualSkew) break;
       if (running.contains((*each)->scene())) covered.insert(*each);
     }
-    if ((*moment)->goes_on) running[scene] = std::min(rank, (*moment)[1].elected().rank());
+    if ((*moment)->goes_on && std::ranges::binary_search(present, *moment + 1))
+      running[scene] = std::min(rank, (*moment)[1].elected().rank());
   }
   return covered;
 }
@@ -126,10 +129,11 @@ void doubt_left_out(const Moments& all, const std::set<const Moment*>& covered, 
 
 }  // namespace
 
-Sequence sequence_of(Order& order) {
-  const Moments all = order.merge();
+Sequence sequence_of(Order& order, const Borders& borders) {
+  Moments all = order.merge();
+  std::vector<Guess> unfilled = remove_overruns(all, borders);
   const std::set<const Moment*> covered = covered_in(all);
-  Sequence sequence{decodable(all, covered)};
+  Sequence sequence{decodable(all, covered), std::move(unfilled)};
   Moments& shown = sequence.moments;
   Births covered_births;
   for (const Moment* moment : covered) covered_births[&moment->best().take()].insert(moment->born());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "origin/join/order.h"
+#include "origin/join/overruns.h"
 
 namespace mixcast::joiner {
 
@@ -13,6 +14,6 @@ struct Sequence {
   std::vector<Guess> guesses;
 };
 
-[[nodiscard]] Sequence sequence_of(Order& order);
+[[nodiscard]] Sequence sequence_of(Order& order, const Borders& borders);
 
 }  // namespace mixcast::joiner
