@@ -105,6 +105,45 @@ TEST_F(AbsentPartner, AnEndFindsTheGapInWhichAReplacedOriginMayHavePublished) {
   EXPECT_THAT(holes_at_end(), ElementsAre(HasSubstr("may have published more after")));
 }
 
+// The partner falls silent after 100 frames.
+class SilentPartner : public AbsentPartner {
+ protected:
+  SilentPartner() { note(NoteKind::kApart, 100); }
+
+  void note(NoteKind kind, int frame) const {
+    ASSERT_TRUE(write_note(folder, kind, (kShowBegins + frame * kFrameTime).time_since_epoch() / 1ms));
+  }
+};
+
+TEST_F(SilentPartner, APartnerThatIsSilentDoesNotPassForHavingNothing) {
+  store(0, 200);
+  end_at(400);
+  EXPECT_THAT(holes_at_end(), ElementsAre(HasSubstr("the encoder's connection failed after")));
+  read(show, 0, 300);
+  sweep();
+  meet(NoteKind::kApart);
+  EXPECT_THAT(holes_at_end(), IsEmpty());
+  EXPECT_TRUE(exports(show.frames(0, 300), {.event = "1"}));
+}
+
+TEST_F(SilentPartner, NothingIsInDoubtIfTheVideoReachesTheEnd) {
+  store(0, 200);
+  end_at(205);
+  EXPECT_THAT(holes_at_end(), IsEmpty());
+  EXPECT_THAT(Recording::open(folder)->remarks(),
+              ElementsAre(HasSubstr("a partner has not been heard since")));
+}
+
+TEST_F(SilentPartner, EachStopAfterItsLastWordNeedsAGoodbyeOfItsOwn) {
+  for (const int from : {0, 75, 200, 400}) store(from, from + 50);
+  end_at(600);
+  for (std::size_t left = 3; const int stop : {125, 450, 250}) {
+    EXPECT_EQ(holes_at_end().size(), left--);
+    note(NoteKind::kGoodbye, stop);
+  }
+  EXPECT_THAT(holes_at_end(), IsEmpty());
+}
+
 // The partner falls silent at `since`, etcd forgets, and the stream has 200 frames.
 class LostEtcd : public AbsentPartner {
  protected:

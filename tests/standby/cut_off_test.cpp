@@ -48,6 +48,19 @@ TEST(CutOff, IsNotedAgainAfterThePartnersHaveMetInTheSameOutageOfEtcd) {
   expect_hole_until_partner_is_back(show);
 }
 
+TEST(CutOff, AStandbyMayHaveWhatOurInputLacksLongAfterItsLastWord) {
+  Show show;
+  show.open();
+  show.cut(kB, {kA, kEtcd, kAudience});
+  show.run_for(20s);
+  EXPECT_FALSE(has_holes(show.machine(kA).disk));
+  show.machine(kA).unfed = 1;
+  show.run_for(3s);
+  show.machine(kA).unfed = 0;
+  show.run_for(3s);
+  expect_hole_until_partner_is_back(show);
+}
+
 TEST(CutOff, AServerThatRestartsAloneDoubtsTheTimeThatItWasDown) {
   Show show;
   show.open();

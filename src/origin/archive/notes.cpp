@@ -95,6 +95,12 @@ std::vector<Note> Notes::unsettled(NoteKind kind) const {
   return notes;
 }
 
+std::vector<Note> Notes::partings() const {
+  std::vector<Note> notes = cuts_off();
+  std::ranges::copy(unsettled(NoteKind::kApart), std::back_inserter(notes));
+  return notes;
+}
+
 std::set<EventTime> Notes::times_of_ends() const {
   std::set<EventTime> times;
   for (const Note& note : of_terms) {

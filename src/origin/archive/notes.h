@@ -93,6 +93,8 @@ struct Notes {
   // Those that are not void.
   [[nodiscard]] std::vector<Note> unsettled(NoteKind kind) const;
   [[nodiscard]] std::vector<Note> cuts_off() const { return unsettled(NoteKind::kCutOff); }
+  // Those, and the kApart ones. A meeting of all partners settles both.
+  [[nodiscard]] std::vector<Note> partings() const;
   [[nodiscard]] bool is_blind() const { return !unsettled(NoteKind::kBlind).empty(); }
   [[nodiscard]] SegmentId last_end() const { return ends.empty() ? 0 : *ends.rbegin(); }
   // Whether a disk with these notes ends inside an event.

@@ -16,6 +16,7 @@ struct Doubt {
     kMissing,    // Published segments are not here.
     kUncopied,   // A partner stored segments that are not here, and no other version is known to cover them.
     kUnsealed,   // Another origin may have published what the stream lacks here.
+    kUnheard,    // Our input has stopped here without a goodbye, and a silent partner's may have gone on.
     kPruned,     // An event's beginning, or all of it, was removed on request. That fails no export.
     kElsewhere,  // The folder began after another one. That fails no export.
   };

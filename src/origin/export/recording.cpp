@@ -1,7 +1,6 @@
 #include "origin/export/recording.h"
 
 #include "media/skew.h"
-#include "origin/archive/kept/redundancy.h"
 #include "origin/archive/old_formats.h"
 #include "origin/archive/retention.h"
 #include "origin/export/ledger_words.h"
@@ -18,6 +17,10 @@ std::string describe(const Doubt& doubt, std::span<const Clip> clips) {
     case Doubt::Kind::kUnsealed:
       return fmt::format(
           "another server may have published more {}, and its disk has not been heard of since", where);
+    case Doubt::Kind::kUnheard:
+      return fmt::format(
+          "the encoder's connection failed {}, and a partner that has not been heard since may have more",
+          where);
     case Doubt::Kind::kUncopied:
       return fmt::format("this server has not copied all that was published {}, as far as segment {}", where,
                          doubt.number);
@@ -177,7 +180,7 @@ Result<Recording> Recording::open(const Path& folder, const Excerpt& excerpt, co
   recording.reader_.hold(recording.playlist_);
   excerpt.event.empty() ? recording.name_overrun(catalog)
                         : recording.name_input_beside(excerpt, list, *range, catalog);
-  recording.name_absent_standby();
+  recording.name_absent_partner(catalog);
   recording.name_blind_start(catalog);
   recording.judge_end(excerpt, list, *range, catalog, *evidence);
   // The ledger says that it was ended with nothing published, so no segment's end will ever come.
@@ -235,18 +238,12 @@ void Recording::name_input_beside(const Excerpt& excerpt, const EditList& list, 
     remarks_.emplace_back("the input ran on after the event's end; only an export without --event has that");
 }
 
-// A standby that is cut off looks like one that has stopped, so this fails nothing.
-void Recording::name_absent_standby() {
-  if (clips_.empty()) return;
-  const auto has_ended = [&](const Event& each) {
-    return each.ended() && each.last_born >= clips_.back().born;
-  };
-  const auto reach = partners_input_stops(folder_, clips_.front().born, clips_.back().born,
-                                          std::ranges::any_of(events_, has_ended));
-  if (!reach) return;
-  remarks_.push_back(fmt::format(
-      "no standby's input is known to be whole from {} on; one that was cut off may have read more",
-      to_local_time(*reach)));
+// An encoder that reaches only that partner leaves no sign here, so this fails nothing.
+void Recording::name_absent_partner(const Catalog& catalog) {
+  const std::vector<Note> notes = catalog.notes().unsettled(NoteKind::kApart);
+  if (notes.empty() || clips_.empty() || catalog.run_below(clips_.back().segment)->had_no_partners()) return;
+  if (const EventTime since{notes.front().number * 1ms}; since <= clips_.back().born)
+    remarks_.push_back(fmt::format("a partner has not been heard since {}", to_local_time(since)));
 }
 
 // A partner that ran before etcd was wiped looks like one that never came, so this fails no ended event.

@@ -49,7 +49,7 @@ class Recording {
   void choose(const EditList& list, const ClipRange& range);
   void name_input_beside(const Excerpt& excerpt, const EditList& list, const ClipRange& range,
                          const Catalog& catalog);
-  void name_absent_standby();
+  void name_absent_partner(const Catalog& catalog);
   void name_blind_start(const Catalog& catalog);
   void name_overrun(const Catalog& catalog);
   Result<> judge(const Excerpt& excerpt, const EditList& list, const ClipRange& range,

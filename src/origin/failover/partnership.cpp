@@ -66,6 +66,16 @@ void Partnership::add_cut(Instant now, Cut cut) {
   health_.last_input = now;
 }
 
+// An input that ends by itself has said goodbye.
+void Partnership::end_input() {
+  if (!std::exchange(health_.input_ended, true) && !member_.wants_end() && health_.clock)
+    note_goodbye(*health_.clock);
+}
+
+void Partnership::note_goodbye(EventTime time) {
+  member_.copier().note_term({NoteKind::kGoodbye, time.time_since_epoch() / 1ms});
+}
+
 void Partnership::note_viewer_reached(Instant sent) {
   has_tracker_ = true;
   health_.reached_viewers = std::max(health_.reached_viewers, sent);

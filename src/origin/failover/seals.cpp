@@ -45,13 +45,13 @@ void settle(const Seals::View& view, Copier& copier) {
   Duration age = view.disk_age;
   for (const Partner& each : view.partners) age = std::min(age, each.state.disk_age);
   const Notes& notes = copier.shelf().notes();
-  for (const Note& note : notes.cuts_off()) {
+  for (const Note& note : notes.partings()) {
     const EventTime since{note.number * 1ms};
     const auto is_kept = [&](const Note& each) {
       return each.kind == NoteKind::kBlank && each.number == note.number;
     };
     if (since >= *view.clock - kFresh) continue;
-    if (note.time != EventTime{} || *view.clock - age <= since ||
+    if (note.kind == NoteKind::kApart || note.time != EventTime{} || *view.clock - age <= since ||
         std::ranges::any_of(notes.of_terms, is_kept)) {
       copier.note_term({NoteKind::kMet, note.number});
     } else if (!copier.has_unstored(NoteKind::kBlank)) {
@@ -80,6 +80,7 @@ void Seals::advance(const View& view) {
   if (view.clock) watch_restart(view);
   if (view.clock) watch_contact(view);
   if (view.clock) watch_input(view);
+  if (view.clock) watch_partners(view);
   if (!copier_.has_unstored(NoteKind::kSeen)) note_lacking(view);
   if (copier_.has_unstored_notes()) return;
   seal_ended(view.own);
@@ -228,9 +229,9 @@ void Seals::watch_restart(const View& view) {
 
 // A disk that hangs offers nothing, and so passes for level. It shows that it works by storing the doubt.
 void Seals::watch_disks(const View& view) {
-  if (copier_.has_unstored(NoteKind::kCutOff) ||
+  if (copier_.has_unstored(NoteKind::kCutOff) || copier_.has_unstored(NoteKind::kApart) ||
       (!view.input_is_copied && view.now - unwritten_ < kDiskLag) ||
-      !std::ranges::all_of(notes().cuts_off(), std::bind_front(&Copier::partners_have_stored, &copier_)))
+      !std::ranges::all_of(notes().partings(), std::bind_front(&Copier::partners_have_stored, &copier_)))
     unwritten_ = view.now;
 }
 
@@ -267,8 +268,27 @@ void Seals::watch_input(const View& view) {
   }
 }
 
+// A partner that is silent may be cut off, and still have the encoder. The export judges what that may cost.
+void Seals::watch_partners(const View& view) {
+  if (view.own.role != Role::kActing || copier_.has_unstored(NoteKind::kApart) ||
+      !notes().unsettled(NoteKind::kApart).empty())
+    return;
+  const Shelf& shelf = copier_.shelf();
+  for (const Partner& each : view.partners) {
+    if (each.alive(view.now) || (each.state.wants_end && each.serves(view.own.head.event))) continue;
+    EventTime since = shelf.inside_event() ? shelf.stored().born : *view.clock;
+    // If it had input at its last word, ours may have stopped a moment before.
+    if (each.answered != kLongAgo)
+      since = *view.clock - (view.now - each.answered) -
+              (each.state.input_silence < kSilence / 2 ? kLostInput : 0s);
+    Note note = at_time(NoteKind::kApart, since);
+    while (notes().of_terms.contains({NoteKind::kMet, note.number})) --note.number;
+    copier_.note_term(note);
+  }
+}
+
 bool Seals::awaits_input(Instant now) const {
-  return now - unwritten_ < kDiskLag && !notes().cuts_off().empty();
+  return now - unwritten_ < kDiskLag && !notes().partings().empty();
 }
 
 // etcd tells of every election, unless it has been wiped or rolled back. Then only the partners can.

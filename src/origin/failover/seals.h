@@ -11,7 +11,7 @@ namespace mixcast::standby {
 // the organizer's order. So its successor notes the term as *open*, and only the very disk on which the term
 // *began* can *seal* it. An origin that may have been replaced unawares notes that it is *cut off*. Whoever
 // hears of a segment that has not come notes it as *seen*. A server that finds etcd empty, and does not hear
-// every partner, notes that it is *blind*.
+// every partner, notes that it is *blind*. A primary notes from when on a partner is *apart*.
 class Seals {
  public:
   // One call's arguments.
@@ -62,6 +62,7 @@ class Seals {
   void watch_contact(const View& view);
   void watch_disks(const View& view);
   void watch_input(const View& view);
+  void watch_partners(const View& view);
   void note_forgetting(EventTime since);
   void regain_sight(const View& view);
 

@@ -100,18 +100,4 @@ bool Thinner::step() {
   return false;
 }
 
-std::optional<EventTime> partners_input_stops(const Path& data, EventTime from, EventTime to,
-                                              bool has_ended) {
-  std::optional<EventTime> reach;
-  for (const std::vector<Path>& files : by_writer(list_owed(data).value_or(std::set<Path>{}))) {
-    const auto held = read_held(files.back());
-    if (!held || !may_repeat_segments(files.back(), *held) || held->last.born < from ||
-        read_held(files.front()).value_or(*held).first.born > to)
-      continue;
-    if (has_ended && held->last.born < to && !is_sealed(files.back())) return held->last.born;
-    reach = std::max(reach, std::optional{held->last.born});
-  }
-  return reach && *reach + 2s < to ? reach : std::nullopt;
-}
-
 }  // namespace mixcast

@@ -30,10 +30,6 @@ class Thinner {
 // The Thinner's test of one file, against segments in the order of their numbers.
 [[nodiscard]] bool only_repeats(std::span<const Segment> cuts, std::span<const Segment> segments);
 
-// For an event between those births: where all standbys' input stops early, or one's stops without a seal.
-[[nodiscard]] std::optional<EventTime> partners_input_stops(const Path& data, EventTime from, EventTime to,
-                                                            bool has_ended);
-
 // Whether the file may hold input that was published too.
 [[nodiscard]] bool may_repeat_segments(const Path& file, const Held& held);
 
