@@ -31,7 +31,7 @@ describe("While a partner is away", { concurrency: true }, () => {
     await day.pair.servers[standby].stop("SIGKILL");
     await show.makeClip("match.mp4", 60, 15, "-b:v 300k");
     const encoder = show.ffmpeg(`-re -i match.mp4 -c copy -f flv rtmp://${day.pair.hosts[primary]}:1935/live/${KEY}`);
-    await until("it is on air", async () => (await day.apis[primary].get("status")).state === "live");
+    await day.pair.servers[primary].says(/video is coming in/);
     await sleep(2000);
     encoder.child.kill("SIGSTOP");
     await sleep(3000);

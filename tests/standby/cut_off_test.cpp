@@ -102,7 +102,7 @@ TEST(CutOff, EtcdsAnswerEndsTheTimeInDoubt) {
   show.run_for(2s);
   EXPECT_FALSE(has_holes(show.machine(kA).disk));
   show.run_for(kMostSkew);
-  show.machine(kA).unfed = 1;
+  show.stop_encoder();
   show.run_for(2s);
   show.machine(kA).unfed = 0;
   show.run_for(2s);
@@ -163,7 +163,7 @@ TEST(CutOff, AStreamThatOutlivesEtcdAndTheStandbysDiskEndsWithoutADoubt) {
     show.run_for(1s);
     show.restore_etcd({});
     show.run_for(10s);
-    show.machine(kA).unfed = show.machine(kB).unfed = 1;
+    show.stop_encoder();
     show.run_for(3s);
     if (standby_returns) show.start(kB);
     show.run_for(10s);

@@ -319,7 +319,7 @@ TEST(Failover, ABreakFailsNoExportThoughThePartnerHasBeenAwaySinceTheElection) {
   for (const Host host : {kB, kA}) show.kill(host);
   show.start(kA);
   show.run_for(8s);
-  show.machine(kA).unfed = 1;
+  show.stop_encoder();
   show.run_for(2s);
   show.machine(kA).unfed = 0;
   show.run_for(3s);

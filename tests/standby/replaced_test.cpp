@@ -234,7 +234,7 @@ TEST(Terms, AnOriginThatLosesItsInputWithItsStandbyDoubtsItsEndUntilThatIsBack) 
     show.run_for(std::max<Duration>(later, 0s));
     show.machine(kA).unfed = 1;
     show.run_for(10s);
-    EXPECT_EQ(doubts_after_end(show, kA), later == 0s);
+    EXPECT_EQ(doubts_after_end(show, kA), later >= 0s);
     show.paths = {};
     show.run_for(8s);
     EXPECT_FALSE(has_holes(show.machine(kA).disk));

@@ -40,6 +40,13 @@ struct Show : Stage {
     swap_disk(host, std::move(disk));
     start(host);
   }
+  // With a goodbye. `unfed` alone is a line that fails.
+  void stop_encoder() {
+    for (const Host host : {kA, kB}) {
+      machine(host).unfed = 1;
+      if (machine(host).server) machine(host).server->partnership().note_goodbye(wall_clock_at(agenda.now()));
+    }
+  }
   void end_event(Host host) {
     machine(host).server->partnership().end_event(agenda.now(), wall_clock_at(agenda.now()));
   }

@@ -265,7 +265,7 @@ TEST(Terms, AnEndAfterTheEncoderHasStoppedLeavesNoDoubtThoughTheOriginIsDead) {
     show.open();
     if (dies_first) show.kill(kA);
     show.run_for(5s);
-    show.machine(kA).unfed = show.machine(kB).unfed = 1;
+    show.stop_encoder();
     show.run_for(2s);
     if (!dies_first) show.kill(kA);
     show.run_for(8s);
@@ -274,14 +274,13 @@ TEST(Terms, AnEndAfterTheEncoderHasStoppedLeavesNoDoubtThoughTheOriginIsDead) {
   }
 }
 
-// Nothing tells it from the first of those.
-TEST(KnownIssue, AnEndDoesNotWaitForAReplacedOriginThatWasOrderedOn) {
+TEST(Terms, AnEndWaitsForAReplacedOriginThatWasOrderedOnIfTheEncoderSaidNoGoodbye) {
   Show show;
   show.open();
   order_on_unseen(show);
   show.machine(kB).unfed = 1;
   show.run_for(8s);
-  known_issue([&] { EXPECT_TRUE(doubts_after_end(show, kB)); });
+  EXPECT_TRUE(doubts_after_end(show, kB));
 }
 
 // Nothing tells it from an origin that is cut off, and has that input.

@@ -11,6 +11,8 @@ namespace {
 using enum Doubt::Kind;
 
 constexpr EventTime kForEver = EventTime::max() - 24h;
+// An encoder skips so much by itself.
+constexpr Duration kSkippedFrames = 500ms;
 
 // Of clips.
 struct Extent {
@@ -346,7 +348,7 @@ class Proof {
           {NoteKind::kGoodbye, (stopped - kDatingDoubt).time_since_epoch() / 1ms});
       const bool has_left = goodbye != notes_.of_terms.end() && goodbye->kind == NoteKind::kGoodbye &&
                             goodbye->number <= until.time_since_epoch() / 1ms;
-      if (stopped >= since && !has_left) add(kUnheard, event, at, 0);
+      if (stopped >= since && until - stopped > kSkippedFrames && !has_left) add(kUnheard, event, at, 0);
     };
     for (std::size_t event = event_at(since); event < events_.size(); ++event) {
       const Extent extent = of_events_[event];

@@ -274,9 +274,13 @@ void Seals::watch_partners(const View& view) {
       !notes().unsettled(NoteKind::kApart).empty())
     return;
   const Shelf& shelf = copier_.shelf();
+  // An earlier process may have met the partner since the stream stopped.
+  const auto last =
+      notes().of_terms.lower_bound(at_time(NoteKind::kApart, shelf.stored().born - 2 * kLostInput));
+  const bool was_judged = last != notes().of_terms.end() && last->kind == NoteKind::kApart;
   for (const Partner& each : view.partners) {
     if (each.alive(view.now) || (each.state.wants_end && each.serves(view.own.head.event))) continue;
-    EventTime since = shelf.inside_event() ? shelf.stored().born : *view.clock;
+    EventTime since = shelf.inside_event() && !was_judged ? shelf.stored().born : *view.clock;
     // If it had input at its last word, ours may have stopped a moment before.
     if (each.answered != kLongAgo)
       since = *view.clock - (view.now - each.answered) -
