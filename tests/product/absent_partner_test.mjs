@@ -7,7 +7,7 @@ import { sleep, until } from "./harness.mjs";
 import { succeeds } from "./pair.mjs";
 
 const holesOf = (api) => until("End names a hole", async () => (await api.ask("POST", "events/1/end")).body.holes);
-const exportAt = (show, index) => show.mixcast("archive", "export", "--data", `data${index}`, "--event", 1, "--out", "part.ts");
+const exportAt = (show, index, out) => show.mixcast("archive", "export", "--data", `data${index}`, "--event", 1, "--out", out);
 
 async function open(day) {
   await day.start(0, 1);
@@ -36,12 +36,12 @@ describe("While a partner is away", { concurrency: true }, () => {
     encoder.child.kill("SIGSTOP");
     await sleep(3000);
     assert.match(String(await holesOf(day.apis[primary])), /the encoder's connection failed/);
-    assert.equal(await exportAt(show, primary).exited, 1);
+    assert.equal(await exportAt(show, primary, "part.ts").exited, 1);
     await encoder.stop("SIGKILL");
 
     await day.start(standby);
     assert.deepEqual(await day.ask(primary, "POST", "events/1/end"), ended(1, 1));
-    await succeeds(exportAt(show, primary));
+    await succeeds(exportAt(show, primary, "all.ts"));
   });
 
   story("a primary that has crashed fetches the match's end when it is started after the End", async (day) => {

@@ -316,7 +316,10 @@ TEST(Failover, AFrameThatTheEncoderSkipsWhileThePartnerIsDownLeavesNoMark) {
 TEST(Failover, ABreakFailsNoExportThoughThePartnerHasBeenAwaySinceTheElection) {
   Show show;
   show.open();
+  show.stop_encoder();
+  show.run_for(100ms);
   for (const Host host : {kB, kA}) show.kill(host);
+  show.machine(kA).unfed = 0;
   show.start(kA);
   show.run_for(8s);
   show.stop_encoder();
