@@ -145,17 +145,17 @@ TEST_F(WholeInput, ARottenRecordIsRepairedFromThePartnerWithoutARestart) {
   EXPECT_THAT(holes({}), IsEmpty());
 }
 
-TEST_F(WholeInput, AnEndedEventsExportNamesInputThatIsNotSealed) {
+TEST_F(WholeInput, TheNextProcessSealsWhatOneThatCrashedHadReadAndThePartnerHearsOfIt) {
   start(false);
   store(cuts(kTheirs, 0, 300));
   take(0, 290);
   sweep();
   end_at(300);
   fs::copy(folder, partner, fs::copy_options::recursive);
-  EXPECT_THAT(Recording::open(partner)->remarks(), Contains(HasSubstr("may have read more")));
+  EXPECT_FALSE(is_sealed(list_kept(partner)->back()));
   start(false);  // The first process has crashed.
   copy_kept(folder, partner);
-  EXPECT_THAT(Recording::open(partner)->remarks(), IsEmpty());
+  EXPECT_TRUE(is_sealed(list_kept(partner)->back()));
 }
 
 TEST_F(WholeInput, WhatAServerThatMissedTheEndHadReadIsCopiedAfterItsRestart) {

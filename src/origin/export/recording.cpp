@@ -398,8 +398,9 @@ Result<> Recording::play(const SegmentVisitor& visit, joiner::Stamps stamps) {
   Result<> finished = stitcher.finish();
   input_gaps_.insert(stitcher.losses().begin(), stitcher.losses().end());
   for (const EventTime born : stitcher.unproved())
-    holes_.insert(fmt::format("audio may be missing or repeated at {}, where the streams of two muxers meet",
-                              to_local_time(born)));
+    holes_.insert(
+        fmt::format("video or audio may be missing or repeated at {}, where the streams of two muxers meet",
+                    to_local_time(born)));
   return finished;
 }
 
