@@ -1,5 +1,7 @@
 #include "media/parameter_sets.h"
 
+#include <algorithm>
+
 namespace mixcast {
 namespace {
 
@@ -40,6 +42,21 @@ Bytes ParameterSets::annex_b() const {
     bytes.insert(bytes.end(), set.bytes.begin(), set.bytes.end());
   }
   return bytes;
+}
+
+bool changes_parameter_sets(bool hevc, ByteView stream) {
+  std::map<std::pair<Nal::Role, unsigned>, ByteView> first;
+  for (auto code = find_start_code(stream); code;) {
+    const std::size_t begin = *code + kStartCodeBytes;
+    code = find_start_code(stream, begin);
+    Nal nal{hevc, stream.subspan(begin, code.value_or(stream.size()) - begin)};
+    while (!nal.bytes.empty() && nal.bytes.back() == 0) nal.bytes = nal.bytes.first(nal.bytes.size() - 1);
+    const auto header = nal.bytes.empty() || nal.role() == Nal::Role::kSlice ? std::nullopt : nal.header();
+    if (header &&
+        !std::ranges::equal(first.try_emplace({nal.role(), header->id}, nal.bytes).first->second, nal.bytes))
+      return true;
+  }
+  return false;
 }
 
 }  // namespace mixcast

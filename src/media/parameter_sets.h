@@ -37,4 +37,7 @@ class ParameterSets {
   std::optional<VideoFormat> format_;
 };
 
+// Whether a set in that stream of Annex B replaces a different one.
+[[nodiscard]] bool changes_parameter_sets(bool hevc, ByteView stream);
+
 }  // namespace mixcast

@@ -4,6 +4,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/crypto/crypto.h"
+#include "media/parameter_sets.h"
 #include "media/program.h"
 #include "media/stream_timeline.h"
 #include "origin/ingest/ffmpeg_command.h"
@@ -68,6 +70,8 @@ Track track_of(const Json& stream) {
               .codec = stream.value("codec_name", "unknown"),
               .is_readable = is_readable(stream),
               .is_avc = stream.value("is_avc", "") == "true",
+              .is_hvcc = stream.value("codec_name", "") == "hevc" &&
+                         has(stream.value("extradata", ""), "00000000: 01"),
               .has_b_frames = stream.value("has_b_frames", 0) > 0,
               .channels = stream.value("channels", 0),
               .pixel_aspect = pixel_aspect(stream)};
@@ -136,6 +140,10 @@ std::vector<FileSurvey::Program> programs_of(const Json& listed) {
     for (const Json& stream : each.value("streams", Json::array()))
       programs.back().tracks.push_back(stream.value("index", -1));
   }
+  // Those of an HLS playlist all have the number 0, which MPEG-TS reserves.
+  if (std::ranges::count(programs, 0, &FileSurvey::Program::number) > 0) {
+    for (int number = 0; FileSurvey::Program & each : programs) each.number = ++number;
+  }
   return programs;
 }
 
@@ -149,6 +157,48 @@ bool loses_shape(const std::string& url, const Track& video) {
   copy.writing = {};
   const Json streams = read_headers("pipe:0", "-f mpegts", copy.reading.get())["streams"];
   return !streams.empty() && std::abs(pixel_aspect(streams[0]) / video.pixel_aspect - 1) > kLeastDistortion;
+}
+
+std::string read_to_end(Pipe pipe) {
+  pipe.writing = {};
+  std::string all;
+  std::array<char, 65'536> block{};
+  for (ssize_t count = 0;
+       (count = TEMP_FAILURE_RETRY(read(pipe.reading.get(), block.data(), block.size()))) > 0;)
+    all.append(block.data(), count);
+  return all;
+}
+
+std::string copy_of(const std::string& url, const FileSurvey& file, const Track& track,
+                    const std::string& output) {
+  Pipe copy = Pipe::open();
+  Command command{.words = split("ffmpeg -nostdin -v quiet -i"), .output = copy.writing.get()};
+  const Words before = split(file.input_options);
+  command.words.insert(command.words.end() - 1, before.begin(), before.end());
+  command.words.push_back(url);
+  std::ranges::copy(split(fmt::format("-map 0:{} -c copy {} pipe:1", track.index, output)),
+                    std::back_inserter(command.words));
+  const auto child = Child::start(command);
+  return read_to_end(std::move(copy));
+}
+
+// FFmpeg gives keyframes the parameter sets of the file's header, also once the stream has brought newer
+// ones. They prevail where a keyframe has none of its own, and in HEVC's keyframes unless that is in Annex B.
+bool gets_stale_sets(const std::string& url, const FileSurvey& file, const Track& video) {
+  const bool hevc = video.codec == "hevc";
+  if (!hevc && video.codec != "h264") return false;
+  const std::string only_sets = hevc ? "filter_units=pass_types=32-34" : "filter_units=pass_types=7-8";
+  const std::string sets = copy_of(
+      url, file, video, fmt::format("-bsf {}_mp4toannexb,dump_extra,{} -f data", video.codec, only_sets));
+  if (!changes_parameter_sets(hevc, bytes_of(sets))) return false;
+  const auto count_keyframes = [&](const std::string& filter) {
+    const std::string list = copy_of(url, file, video, "-bsf " + filter + " -f framecrc");
+    return std::ranges::count_if(std::views::split(list, '\n'), [](const auto line) {
+      const std::string text{line.begin(), line.end()};
+      return text.starts_with("0,") && static_cast<int>(number_after(text, "F=").value_or(1)) % 2 == 1;
+    });
+  };
+  return video.is_hvcc || count_keyframes(only_sets) < count_keyframes("null");
 }
 
 // What FFmpeg gets wrong by itself. It would pass a new codec's frames on as the old one's, and close up a
@@ -266,7 +316,9 @@ FileSurvey survey_file(const std::string& path, const std::vector<int>& programs
     late.codec += ", which begins after 500 MB";
   }
   for (Track& track : survey.tracks) {
-    if (track.type == "video" && !survey.is_mpeg) track.needs_container |= loses_shape(url, track);
+    if (track.type != "video" || !track.is_readable || survey.codec_change) continue;
+    track.needs_container = track.needs_container || (!survey.is_mpeg && loses_shape(url, track)) ||
+                            gets_stale_sets(url, survey, track);
   }
   if (pitfalls.has_long_pause) survey.input_options += "-dts_delta_threshold 40000 ";
   survey.programs = programs_of(file["programs"]);
