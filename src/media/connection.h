@@ -21,7 +21,7 @@ struct ConnectionMark {
 
   Kind kind = Kind::kBegan;
   Instant at;            // When it happened, however much later the origin reads it.
-  bool resumes = false;  // A UDP sender goes on after a silence, with the same stream.
+  bool resumes = false;  // The stream may be older: it is stdin, or a UDP sender goes on after a silence.
   TakeOffset place;      // That of the next cut. The origin sets it.
 
   static std::optional<ConnectionMark> parse(const TsPacket& packet);

@@ -57,6 +57,13 @@ void Cutter::handle_end() {
   cut();
 }
 
+void Cutter::go_on_after(ByteView packets) {
+  saw_keyframe_ = true;
+  for (const TsPacket packet : ts_packets(packets)) handle_packet({}, {}, packet);
+  handle_end();
+  cuts_.clear();
+}
+
 std::optional<Cut> Cutter::poll_cut() {
   if (cuts_.empty()) return std::nullopt;
   Cut next = std::move(cuts_.front());

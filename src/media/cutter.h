@@ -28,6 +28,8 @@ class Cutter {
   void handle_wakeup(Instant now);
   // Cuts all that it has. More may follow.
   void handle_end();
+  // Before any packet: they will go on from these, which have been cut elsewhere.
+  void go_on_after(ByteView packets);
   // What follows is another encoder's. Its video is left out up to a keyframe, unless the timestamps go on.
   void begin_stream() {
     if (saw_keyframe_) openings_.emplace();

@@ -27,7 +27,7 @@ struct InputPlan {
   std::vector<std::string> languages;   // Of RTMP's audio tracks.
   std::vector<std::string> rung_names;  // With renditions: the source's, and then theirs.
   bool marks_connections = false;       // See connection.h.
-  std::string log_folder;  // With renditions: where the source is logged while it waits for them.
+  std::string log_folder;               // Where all input is logged before it waits for anything.
 
   [[nodiscard]] std::vector<std::string> default_rung_names() const;
   // For mixcast-ingest's command line, and back.

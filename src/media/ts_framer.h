@@ -24,6 +24,7 @@ class TsFramer {
   TsFramer() = default;
   explicit TsFramer(Medium medium) : medium_(medium) {}
 
+  void set_medium(Medium medium) { medium_ = medium; }
   void feed(Instant born, ByteView bytes);
   [[nodiscard]] std::optional<Framed> poll_packet();
 

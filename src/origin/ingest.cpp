@@ -34,6 +34,8 @@ constexpr std::string_view kGap =
     "anew";
 constexpr std::string_view kUnread =
     "lost input that had arrived, but could not be read before the stop or End: the recording lacks it";
+constexpr std::string_view kLeftInLog =
+    "the stop could not wait for a backlog of input. That stays in the data folder, and the recording has it";
 constexpr std::string_view kOnlySound =
     "the input has sound but no video, so nothing is published. Have the encoder send H.264";
 
@@ -114,7 +116,7 @@ bool Ingest::is_behind(Instant now) const {
 }
 
 void Ingest::close(Instant now) {
-  if (has_backlog()) warnings_.emplace_back(kUnread);
+  if (has_backlog()) leave_backlog();
   finish(now);
 }
 
@@ -137,11 +139,11 @@ void Ingest::hurry(Instant until) {
 void Ingest::read_backlog_and_close(Instant until) {
   const bool piled_up = !ended_ && unread_bytes(fd_) >= kBacklogBytes;
   while (!piled_up && writer_owes_input() && host_now() < until) poll(nullptr, 0, 2);
-  if (!piled_up && writer_owes_input() && !is_behind(host_now())) warnings_.emplace_back(kUnread);
+  if (!piled_up && writer_owes_input() && !is_behind(host_now())) leave_backlog();
   for (pollfd input = interest(); reading() && delay_is_announced(fd_) && host_now() < until;) {
     if (poll(&input, 1, 2) > 0) std::ignore = advance(host_now(), true);
   }
-  if (host_now() >= until && reading() && delay_is_announced(fd_)) warnings_.emplace_back(kUnread);
+  if (host_now() >= until && reading() && delay_is_announced(fd_)) leave_backlog();
   for (int reads = 0; piled_up || is_behind(host_now()); ++reads) {
     const Duration left = until - host_now();
     pollfd input = interest();
@@ -165,11 +167,13 @@ bool Ingest::owes_backlog(Instant now) {
 bool Ingest::has_patience(Instant now, bool waits_for_room) {
   if (!read_since_end_ || (reading() ? unread_bytes(fd_) > 0 : waits_for_room)) last_progress_ = now;
   read_since_end_ = read_since_end_.value_or(0);
-  if (!gave_up_ && (*read_since_end_ > kMostBacklogBytes || now - last_progress_ > kLongestHalt)) {
-    gave_up_ = true;
-    warnings_.emplace_back(kUnread);
-  }
-  return !gave_up_;
+  if (*read_since_end_ > kMostBacklogBytes || now - last_progress_ > kLongestHalt) leave_backlog();
+  return !has_left_backlog_;
+}
+
+void Ingest::leave_backlog() {
+  if (!std::exchange(has_left_backlog_, true))
+    warnings_.emplace_back(is_logged_ && !read_since_end_ && !writer_is_paused() ? kLeftInLog : kUnread);
 }
 
 void Ingest::finish(Instant now) {
@@ -273,7 +277,8 @@ Result<> Ingest::read(Instant now) {
     catching_up_ = is_behind(now);
   }
   framer_.feed(now, bytes);
-  while (const auto framed = framer_.poll_packet()) take(now, framed->born, framed->packet);
+  while (const auto framed = framer_.poll_packet())
+    replays_.add(framed->packet, [&](const TsPacket& packet) { take(now, framed->born, packet); });
   if (!framer_.lost()) return {};
   return end(now).and_then([]() -> Result<> { return fail("{}", kNotTs); });
 }
@@ -283,6 +288,7 @@ void Ingest::take(Instant now, Instant read, const TsPacket& packet) {
   if (continuity_.follows_gap(packet)) gap_ = true;
   const Instant dated = dater_.date(read, packet);
   if (dater_.in_doubt()) {
+    if (doubted_.empty()) announce_doubt(fd_, true);
     std::ranges::copy(packet.bytes(), doubted_.emplace_back(Doubted{read, dated}).bytes.begin());
     return;
   }
@@ -291,6 +297,8 @@ void Ingest::take(Instant now, Instant read, const TsPacket& packet) {
 }
 
 void Ingest::take_mark(Instant now, ConnectionMark mark) {
+  is_logged_ = true;
+  framer_.set_medium(TsFramer::Medium::kNetwork);  // A crash may tear a packet.
   release_doubted(now);
   cutter_.handle_end();
   collect_cuts();
@@ -304,6 +312,7 @@ void Ingest::take_mark(Instant now, ConnectionMark mark) {
 
 void Ingest::release_doubted(Instant now) {
   const bool live = dater_.take_retraction();
+  if (!doubted_.empty()) announce_doubt(fd_, false);
   for (const Doubted& each : std::exchange(doubted_, {}))
     cutter_.handle_packet(now, live ? each.read : each.dated, TsPacket{each.bytes});
 }

@@ -9,6 +9,7 @@
 #include "media/continuity.h"
 #include "media/cutter.h"
 #include "media/input_dater.h"
+#include "media/log_rest.h"
 #include "media/ts_framer.h"
 #include "origin/status/holdup.h"
 #include "platform/os/system.h"
@@ -54,6 +55,7 @@ class Ingest {
 
   [[nodiscard]] TakeId take_id() const { return next_source_.take; }
   [[nodiscard]] bool has_cut() const { return !cuts_.empty(); }
+  [[nodiscard]] bool has_left_backlog() const { return has_left_backlog_; }
   [[nodiscard]] bool ended() const { return ended_; }
   [[nodiscard]] pollfd interest() const { return {reading() ? fd_ : -1, POLLIN}; }
   [[nodiscard]] Instant next_wakeup() const;
@@ -76,6 +78,7 @@ class Ingest {
   bool has_patience(Instant now, bool waits_for_room);
   void hurry(Instant until);
   void read_backlog_and_close(Instant until);
+  void leave_backlog();
   void finish(Instant now);
   Result<> read(Instant now);
   void take(Instant now, Instant read, const TsPacket& packet);
@@ -98,6 +101,7 @@ class Ingest {
   Bytes buffer_;
   InputDater dater_;
   TsFramer framer_;
+  ReplayFilter replays_;
   std::vector<Doubted> doubted_;
   Cutter cutter_;
   TakeOffset next_source_;
@@ -109,7 +113,8 @@ class Ingest {
   std::optional<std::size_t> read_since_end_;
   Instant last_progress_ = kLongAgo;
   bool writer_was_idle_ = false;  // Since the End or the stop.
-  bool gave_up_ = false;
+  bool has_left_backlog_ = false;
+  bool is_logged_ = false;  // By mixcast-ingest.
   bool holds_cuts_ = true;
   bool ended_ = false;
   bool empty_ = true;

@@ -2,7 +2,7 @@
 
 #include "host/event_log.h"
 #include "origin/archive/evidence.h"
-#include "origin/archive/kept/held_input.h"
+#include "origin/archive/kept/input_log.h"
 #include "origin/archive/old_formats.h"
 #include "origin/chunk_mark_file.h"
 #include "origin/lone_term.h"
@@ -58,7 +58,8 @@ class OriginHost {
   Result<> run() {
     ingest_.keep_early_sound(std::bind_front(&KeeperThread::add_early_sound, &keeper_));
     if (driver_) ingest_.keep_marks(std::bind_front(&OriginHost::note_mark, this));
-    label_held_input(options_.data, ingest_.take_id(), !driver_).or_else(warn);
+    label_input_log(options_.data, {ingest_.take_id(), !driver_, keeper_.date({}).time_since_epoch()})
+        .or_else(warn);
     if (driver_) store_rank(options_.data, partnership_->member().state()).or_else(warn);
     if (options_.on_started) options_.on_started();
     while (stays_for_partners(host_now()) || !(is_finished() || (is_dismissed_ && !loop_.stopping()))) {
@@ -151,6 +152,7 @@ class OriginHost {
     ingest_.save_backlog(std::min(stop_seen_, host_now()) + kLongestSaving);
     while (const auto warning = ingest_.poll_warning()) warn(*warning);
     const Result<> kept = keeper_.finish();
+    if (kept && !ingest_.has_left_backlog()) unlabel_input_log(options_.data);
     set_last_words(nullptr);
     events_.drain();
     return outcome_ ? kept : outcome_;
@@ -373,6 +375,7 @@ Result<> run_origin(const OriginOptions& options, OriginConfig config) {
   const KeyMark witness{options.key_file, config.event.key.channel};
   if (!witness.was_read()) return witness.was_read();
   const bool is_no_copy = is_original(options.data);
+  adopt_input_log(options.data);
   auto archive = Archive::open(options.data, disk, options.retention, witness.found().number);
   if (!archive) return fail("{}", archive.error());
   auto socket = UdpSocket::bind(options.listen);

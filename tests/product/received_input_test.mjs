@@ -1,10 +1,12 @@
 // Input that a server has received, but not published, is in the recording.
 import assert from "node:assert/strict";
+import { createSocket } from "node:dgram";
 import { existsSync, readdirSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
+import { fileURLToPath } from "node:url";
 
-import { MIXCAST, Show, until } from "./harness.mjs";
+import { MIXCAST, Show, sleep, until } from "./harness.mjs";
 import { succeeds } from "./pair.mjs";
 
 const TRANSCODING = ["--input", "-", "--no-port-mapping", "--transcode", "80:100"];
@@ -46,6 +48,67 @@ async function crashWhileTranscoding(show) {
   await assertHasClip(show, "restarted.ts");
 }
 
+const childOf = ({ child: { pid } }) => Number(readFileSync(`/proc/${pid}/task/${pid}/children`, "utf8"));
+
+async function sendByUdp(show, bytes) {
+  const socket = createSocket("udp4");
+  for (let at = 0; at < bytes.length; at += 1316) {
+    await new Promise((sent) => socket.send(bytes.subarray(at, at + 1316), 9000, show.origin, sent));
+    await sleep(1);
+  }
+  socket.close();
+}
+
+// The origin is held up, so that the clip gets no further than mixcast-ingest.
+const whileHeldUp = (flags, then) => async (show) => {
+  await show.makeClip("clip.ts", 3, 30, "-b:v 100k");
+  const clip = readFileSync(join(show.folder, "clip.ts"));
+  const origin = await show.broadcast("--input", `udp://${show.origin}:9000`, "--no-port-mapping", ...flags);
+  await until("its input has a label", () => existsSync(join(show.data, "ahead/take")));
+  origin.child.kill("SIGSTOP");
+  await sendByUdp(show, clip);
+  await until("the last packet is on the disk", () => holds(show.data, clip.subarray(-188)));
+  await then(origin, show);
+  await exported(show, "--out all.mkv");
+  await assertHasClip(show, "all.mkv");
+};
+
+async function inputCrashesJustBeforeTheEnd(origin, show) {
+  process.kill(childOf(origin), "SIGKILL");
+  origin.child.kill("SIGCONT");
+  await show.endEvent();
+  await succeeds(origin);
+  assert.ok(!existsSync(join(show.data, "ahead")));
+}
+
+// It reads so slowly that a stop cannot catch up.
+async function stopWithABacklog(show) {
+  await show.makeClip("clip.ts", 3, 30, "-b:v 100k");
+  const clip = readFileSync(join(show.folder, "clip.ts"));
+  const slow = `ssize_t read(int fd, void* to, size_t size) {
+    if (size == 1 << 18) size = 1880, usleep(100000);
+    return syscall(SYS_read, fd, to, size);
+  }`;
+  show.enter = ["env", show.preload(slow)];
+  const origin = await show.broadcast("--input", `udp://${show.origin}:9000`, "--no-port-mapping");
+  await sendByUdp(show, clip);
+  await until("the last packet is on the disk", () => holds(show.data, clip.subarray(-188)));
+  await origin.stop();
+  await exported(show, "--out all.mkv");
+  await assertHasClip(show, "all.mkv");
+  assert.match(origin.err, /could not wait for a backlog/);
+}
+
+async function releasedLog(show) {
+  await succeeds(show.run("tar", ["xzf", fileURLToPath(new URL("../recording/released_archives/2f768ab7-log.tar.gz", import.meta.url))]));
+  await exported(show, ">crashed.ts");
+  await assertHasClip(show, "crashed.ts");
+  await (await show.broadcast("--input", "-", "--no-port-mapping")).stop();
+  assert.ok(!existsSync(join(show.data, "ahead")));
+  await exported(show, "--event 1 >restarted.ts");
+  await assertHasClip(show, "restarted.ts");
+}
+
 async function soundBeforeThePicture(show) {
   const sources = "-itsoffset 1 -f lavfi -i testsrc2=s=128x72 -f lavfi -i anoisesrc=r=48000:a=0.1";
   await succeeds(show.ffmpeg(`${sources} -t 3 -fps_mode passthrough -c:v libx264 -g 25 -c:a aac -aac_pns 0 clip.ts`));
@@ -60,8 +123,12 @@ async function soundBeforeThePicture(show) {
   await assertHasClip(show, "site/r0/live.m3u8");
 }
 
-test("received input", { concurrency: true }, (t) =>
+test("received input", { concurrency: 3 }, (t) =>
   Promise.all([
     t.test("what waits for the transcoder outlives a crash", () => Show.of(crashWhileTranscoding)),
+    t.test("what waits for an origin that is held up outlives a crash", () => Show.of(whileHeldUp([], (origin) => origin.stop("SIGKILL")))),
+    t.test("what waits for the transcoder outlives a crash of mixcast-ingest", () => Show.of(whileHeldUp(["--transcode", "80:100"], inputCrashesJustBeforeTheEnd))),
+    t.test("a backlog outlives a stop", () => Show.of(stopWithABacklog)),
+    t.test("the log that a crash of the last release left is adopted", () => Show.of(releasedLog)),
     t.test("sound from before the first picture is recorded", () => Show.of(soundBeforeThePicture)),
   ]));

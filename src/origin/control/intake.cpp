@@ -32,20 +32,15 @@ std::vector<std::string> ingest_words(const std::vector<Source>& sources, const 
 
 Result<Intake> Intake::start(const std::vector<Source>& sources, InputPlan plan, const Path& data,
                              api::Controls& controls, const std::string& stream_id) {
-  spool_held_input(data).or_else([](const std::string& why) {
-    warn("lost the input that waited for the transcoder at the crash: " + why);
-  });
   Intake intake;
-  if (!plan.renditions.empty()) {
-    auto log = HeldInputFolder::create(data).or_else(warn);
-    if (log) intake.log_.emplace(std::move(*log));
-    if (log) plan.log_folder = held_input_in(data);
-  }
+  auto log = InputLogFolder::create(data).or_else(warn);
   if (sources.front().kind == "stdin" && plan.to_words().empty()) {
     intake.video_.reading = Fd{dup(STDIN_FILENO)};
     return intake;
   }
   plan.marks_connections = true;
+  if (log) intake.log_.emplace(std::move(*log));
+  if (log) plan.log_folder = input_log_in(data);
   if (sources.front().is_on_network()) intake.controls_ = &controls;
   intake.opened_ = host_now();
   intake.plays_file_ = sources.front().kind == "file";
@@ -100,9 +95,14 @@ Result<> Intake::await_ready() {
   return {};
 }
 
+bool Intake::is_paused() {
+  if (ingest_ && !exit_) exit_ = ingest_->poll();
+  return ingest_ && (exit_ ? exit_->crashed : ingest_->is_paused());
+}
+
 Result<std::vector<std::string>> Intake::tend() {
   if (!ingest_) return {};
-  const auto exit = ingest_->poll();
+  const auto exit = exit_ ? std::exchange(exit_, std::nullopt) : ingest_->poll();
   std::vector<std::string> news = read_news();
   if (!exit) return news;
   ingest_.reset();
@@ -118,6 +118,7 @@ Result<std::vector<std::string>> Intake::tend() {
 
 void Intake::end() {
   ingest_.reset();
+  if (log_) log_->discard();
   log_.reset();
   video_.writing = {};
   if (!command_.words.empty()) return;     // The origin reads our own pipe to its end.

@@ -5,7 +5,7 @@
 
 #include "media/input_plan.h"
 #include "origin/api/api.h"
-#include "origin/archive/kept/held_input.h"
+#include "origin/archive/kept/input_log.h"
 #include "origin/control/source.h"
 #include "platform/os/child.h"
 #include "platform/os/pipe.h"
@@ -23,7 +23,8 @@ class Intake {
 
   [[nodiscard]] int fd() const { return video_.reading.get(); }
   [[nodiscard]] Instant opened() const { return opened_; }
-  [[nodiscard]] bool is_paused() const { return ingest_ && ingest_->is_paused(); }
+  // Or it has crashed, and its successor has yet to pass on what it had logged.
+  [[nodiscard]] bool is_paused();
   // Once a second. Returns what the organizer should be told, or fails if the input is lost for good.
   Result<std::vector<std::string>> tend();
   // What waits behind the pipe is dropped.
@@ -43,8 +44,9 @@ class Intake {
   http::CurrentPair tls_;      // If a source has a certificate.
   Instant opened_ = kLongAgo;  // Of stdin that is not known.
   bool plays_file_ = false;
-  std::optional<HeldInputFolder> log_;
+  std::optional<InputLogFolder> log_;
   std::optional<Child> ingest_;
+  std::optional<Child::Exit> exit_;  // Of that.
 };
 
 }  // namespace mixcast

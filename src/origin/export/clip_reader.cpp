@@ -3,7 +3,7 @@
 #include <fcntl.h>
 
 #include "origin/archive/kept/files.h"
-#include "origin/archive/kept/held_input.h"
+#include "origin/archive/kept/input_log.h"
 
 namespace mixcast {
 namespace {
@@ -32,8 +32,8 @@ void ClipReader::hold(std::span<const Clip> clips) {
 }
 
 Result<Chunk> ClipReader::read_file(const Path& path) const {
-  if (path == held_input_in(folder_))
-    return read_held_input(folder_).map([](std::vector<Segment> cuts) { return Chunk{std::move(cuts)}; });
+  if (path == input_log_in(folder_))
+    return read_input_log(folder_).map([](std::vector<Segment> cuts) { return Chunk{std::move(cuts)}; });
   const auto held = held_.find(path.native());
   // What gives way on a full disk is emptied.
   const bool is_held = held != held_.end() && ::lseek(held->second->get(), 0, SEEK_END) > 0;

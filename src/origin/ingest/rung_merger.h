@@ -55,7 +55,6 @@ class RungMerger {
   [[nodiscard]] Bytes finish();
   [[nodiscard]] Instant next_wakeup() const;
   [[nodiscard]] std::size_t held_bytes() const { return held_.size() * kTsPacketBytes; }
-  [[nodiscard]] Instant held_since() const { return held_.empty() ? kNever : held_.front().arrived; }
   // How many keyframes in a row have lacked their rungs. None before the first.
   [[nodiscard]] std::optional<int> missed_keyframes() const { return missed_; }
   [[nodiscard]] bool is_on_air() const { return missed_ == 0 && probation_ == 0; }

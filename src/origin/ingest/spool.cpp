@@ -14,7 +14,29 @@ constexpr Duration kEncoderHasStopped = 100ms;
 
 }  // namespace
 
-Spool::Spool(InputPlan plan) : plan_(std::move(plan)) {}
+Spool::Spool(InputPlan plan) : plan_(std::move(plan)) {
+  if (!plan_.log_folder.empty()) inherit_log();
+}
+
+void Spool::inherit_log() {
+  const auto tell_of_loss = [](const std::string& why) {
+    tell("lost the log of the input, so a crash may cost what has yet to reach the origin: " + why);
+  };
+  Bytes replay = RollingLog::read(plan_.log_folder, kTsPacketBytes).or_else(tell_of_loss).value_or(Bytes{});
+  const std::size_t inherited = replay.size();
+  if (inherited > 0) {
+    add({kLongAgo, ConnectionMark{ConnectionMark::Kind::kReplayBegins}.packet(), true});
+    add({kLongAgo, std::move(replay), true});
+    add({kLongAgo, ConnectionMark{ConnectionMark::Kind::kReplayEnds}.packet(), true});
+  }
+  log_.emplace(plan_.log_folder, inherited, std::bind_front(&Spool::untaken_bytes, this), tell_of_loss);
+}
+
+std::size_t Spool::untaken_bytes() {
+  const std::lock_guard lock{mutex_};
+  if (doubt_is_announced(STDOUT_FILENO)) return SIZE_MAX;
+  return waiting_bytes_ + writing_bytes_ + transcoding_bytes_ + unread_bytes(STDOUT_FILENO);
+}
 
 Spool::~Spool() {
   const std::lock_guard lock{mutex_};
@@ -41,6 +63,7 @@ void Spool::mark(const ConnectionMark& mark, bool ends_stream) {
 
 void Spool::add(Piece piece) {
   const std::lock_guard lock{mutex_};
+  if (log_) log_->add(piece.bytes);
   waiting_bytes_ += piece.bytes.size();
   waiting_.push_back(std::move(piece));
   last_write_ = host_now();
@@ -67,18 +90,22 @@ void Spool::run() {
       write_all(STDOUT_FILENO, piece->bytes);
     else
       transcode(piece->bytes);
+    writing_bytes_ = 0;
   }
   transcoder_.reset();
 }
 
 void Spool::transcode(ByteView packets) {
   if (!transcoder_) {
-    transcoder_ = std::make_unique<Transcoder>(plan_, [this](ByteView ladder, bool more_wait) {
-      expect_more(Place::kTranscoder,
-                  more_wait || unread_bytes(STDOUT_FILENO) + ladder.size() >= kBacklogBytes);
-      write_all(STDOUT_FILENO, ladder);
-      expect_more(Place::kTranscoder, more_wait);
-    });
+    transcoder_ =
+        std::make_unique<Transcoder>(plan_, [this](ByteView ladder, bool more_wait, std::size_t held_bytes) {
+          transcoding_bytes_ = held_bytes + ladder.size();
+          expect_more(Place::kTranscoder,
+                      more_wait || unread_bytes(STDOUT_FILENO) + ladder.size() >= kBacklogBytes);
+          write_all(STDOUT_FILENO, ladder);
+          transcoding_bytes_ = held_bytes;
+          expect_more(Place::kTranscoder, more_wait);
+        });
   }
   transcoder_->write(packets);
 }
@@ -105,7 +132,7 @@ std::optional<Spool::Piece> Spool::await_due() {
   for (; is_due() && slice.bytes.size() < kSlice && !slice.ends_stream && !waiting_.front().ends_stream;
        waiting_.pop_front())
     slice.bytes.insert(slice.bytes.end(), waiting_.front().bytes.begin(), waiting_.front().bytes.end());
-  waiting_bytes_ -= slice.bytes.size();
+  waiting_bytes_ -= writing_bytes_ = slice.bytes.size();
   changed_.notify_all();
   return slice;
 }

@@ -8,13 +8,15 @@
 
 #include "media/connection.h"
 #include "media/input_plan.h"
+#include "platform/os/rolling_log.h"
 
 namespace mixcast::ingest {
 
 class Transcoder;
 
 // The one way from the encoders to our stdout, through the transcoder if the plan has one. It writes on a
-// thread of its own, so that reading goes on while the origin is held up.
+// thread of its own, so that reading goes on while the origin is held up. All is first added to the plan's
+// log. A log that is there already is a crashed predecessor's, and is replayed.
 class Spool {
  public:
   // Where more input can wait that an End must not overtake.
@@ -43,6 +45,8 @@ class Spool {
   };
 
   void add(Piece piece);
+  void inherit_log();
+  [[nodiscard]] std::size_t untaken_bytes();
   void run();
   // Nothing only at the end.
   std::optional<Piece> await_due();
@@ -57,6 +61,9 @@ class Spool {
   std::size_t waiting_bytes_ = 0;
   Instant last_write_;
   bool closed_ = false;
+  std::atomic<std::size_t> writing_bytes_ = 0;
+  std::atomic<std::size_t> transcoding_bytes_ = 0;
+  std::optional<RollingLog> log_;
   std::unique_ptr<Transcoder> transcoder_;
   std::jthread writer_{&Spool::run, this};
 };

@@ -129,7 +129,7 @@ std::unique_ptr<Stage::Turn> Stage::claim_since(const std::string& who, std::opt
   turn_ = turn.get();
   const bool resumes = stream_.sender == who;
   if (!resumes) stream_ = {.chooser = ProgramChooser{plan_.programs}, .sender = since ? who : ""};
-  if (since) spool_.mark({.at = *since, .resumes = resumes}, !resumes);
+  spool_.mark({.at = since.value_or(host_now()), .resumes = resumes || !since}, !resumes);
   return turn;
 }
 

@@ -29,7 +29,6 @@ Transcoder::Transcoder(const InputPlan& plan, Sink sink)
     : renditions_(plan.renditions),
       sink_(std::move(sink)),
       wakeup_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
-      log_(plan.log_folder.empty() ? nullptr : std::make_unique<WriteAhead>(plan.log_folder)),
       merger_(plan.rung_names.size() == renditions_.size() + 1 ? plan.rung_names
                                                                : plan.default_rung_names()) {}
 
@@ -41,7 +40,6 @@ Transcoder::~Transcoder() {
 
 void Transcoder::write(ByteView packets) {
   if (packets.empty()) return;
-  if (log_) log_->add(packets);
   std::unique_lock lock{mutex_};
   taken_.wait(lock, [&] { return arrived_bytes_ < kMostArrivedBytes; });
   arrivals_.push_back({host_now(), {packets.begin(), packets.end()}});
@@ -66,19 +64,17 @@ void Transcoder::run() {
     Bytes due = merger_.poll(gives_all ? kNever : now);
     if (gives_all || (drains && !process_ && merger_.held_bytes() == 0))
       std::ranges::copy(merger_.finish(), std::back_inserter(due));
-    sink_(due, !open || (merger_.held_bytes() > 0 && is_silent));
+    sink_(due, !open || (merger_.held_bytes() > 0 && is_silent), merger_.held_bytes());
     if (const std::lock_guard lock{mutex_};
         merger_.held_bytes() + arrived_bytes_ == 0 && (!process_ || gives_all))
       announce_delay(STDOUT_FILENO, false);
     if (!open && merger_.held_bytes() == 0 && (!process_ || now - closed_at >= kLongestTranscoding)) break;
   }
-  sink_(merger_.finish(), false);
+  sink_(merger_.finish(), false, 0);
   process_.reset();
 }
 
 bool Transcoder::take_arrivals() {
-  if (log_ && unread_bytes(STDOUT_FILENO) == 0)
-    log_->note_passed(std::min(last_arrival_, merger_.held_since()));
   if (merger_.held_bytes() > kMostHeldBytes) return true;
   std::unique_lock lock{mutex_};
   const std::vector<Arrival> arrivals = std::exchange(arrivals_, {});

@@ -6,7 +6,6 @@
 
 #include "origin/ingest/rung_merger.h"
 #include "origin/ingest/transcoder_process.h"
-#include "origin/ingest/write_ahead.h"
 
 namespace mixcast::ingest {
 
@@ -14,9 +13,9 @@ namespace mixcast::ingest {
 // replaced, and the source goes on meanwhile.
 class Transcoder {
  public:
-  // Gets the ladder's packets, which may be none, and whether more wait that an End should not overtake. It
-  // may block.
-  using Sink = std::function<void(ByteView packets, bool more_wait)>;
+  // Gets the ladder's packets, which may be none, whether more wait that an End should not overtake, and
+  // how much of the source it holds besides. It may block.
+  using Sink = std::function<void(ByteView packets, bool more_wait, std::size_t held_bytes)>;
 
   Transcoder(const InputPlan& plan, Sink sink);
   Transcoder(const Transcoder&) = delete;
@@ -45,8 +44,7 @@ class Transcoder {
   const std::vector<Rendition> renditions_;
   const Sink sink_;
   const Fd wakeup_;
-  const std::unique_ptr<WriteAhead> log_;  // If the plan names a folder for it.
-  std::mutex mutex_;                       // For the next four.
+  std::mutex mutex_;  // For the next four.
   std::condition_variable taken_;
   std::vector<Arrival> arrivals_;
   std::size_t arrived_bytes_ = 0;

@@ -11,8 +11,8 @@
 namespace mixcast {
 namespace {
 
-// Each is a lock on one byte. The last two are the reader's, whose end allows only a read lock.
-enum Sign : off_t { kBacklog, kWriter, kLateness, kClearLine, kWatchedLine, kDelay, kHurry, kEnd };
+// Each is a lock on one byte. The last three are the reader's, whose end allows only a read lock.
+enum Sign : off_t { kBacklog, kWriter, kLateness, kClearLine, kWatchedLine, kDelay, kHurry, kEnd, kDoubt };
 
 void set_sign(int end, Sign sign, bool raised) {
   struct flock lock {};
@@ -86,6 +86,10 @@ bool hurry_is_announced(int writing) { return holder_of(writing, kHurry).has_val
 void announce_end(int reading) { set_sign(reading, kEnd, true); }
 
 bool end_is_announced(int writing) { return holder_of(writing, kEnd).has_value(); }
+
+void announce_doubt(int reading, bool holds_input) { set_sign(reading, kDoubt, holds_input); }
+
+bool doubt_is_announced(int writing) { return holder_of(writing, kDoubt).has_value(); }
 
 std::size_t unread_bytes(int fd) {
   int unread = 0;

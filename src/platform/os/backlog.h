@@ -34,6 +34,9 @@ void announce_hurry(int reading, bool hurries);
 // The reader will soon close the input, which is to go on as usual until then.
 void announce_end(int reading);
 [[nodiscard]] bool end_is_announced(int writing);
+// The reader holds input back that it has read, and so has yet to store it.
+void announce_doubt(int reading, bool holds_input);
+[[nodiscard]] bool doubt_is_announced(int writing);
 // In a pipe or a stream's socket.
 [[nodiscard]] std::size_t unread_bytes(int fd);
 

@@ -8,7 +8,7 @@
 
 #include "origin/archive/disk.h"
 
-#include "origin/archive/kept/held_input.h"
+#include "origin/archive/kept/input_log.h"
 
 namespace mixcast {
 namespace {
@@ -341,10 +341,10 @@ Result<std::vector<KeptLoss>> read_kept(const Path& data, const KeptVisitor& vis
       next = chunk->segments.back().id + 1;
     }
   }
-  const auto held = read_held_input(data);
+  const auto held = read_input_log(data);
   if (!held) return fail("{}", held.error());
   if (!held->empty() && touches({Held::Edge::of(held->front()), Held::Edge::of(held->back())}, scope))
-    visit(held_input_in(data), *held, false);
+    visit(input_log_in(data), *held, false);
   drop_needless(losses, data);
   return losses;
 }

@@ -1,0 +1,158 @@
+#include "origin/archive/kept/input_log.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <map>
+
+#include "media/log_rest.h"
+#include "media/ts_packet.h"
+#include "origin/archive/kept/files.h"
+#include "platform/os/rolling_log.h"
+
+namespace mixcast {
+namespace {
+
+constexpr std::size_t kLabelBytes = 17;  // An earlier form lacks the clock.
+// The last stored picture may begin in the file before the last.
+constexpr std::size_t kLastFiles = 2;
+
+Fd locked(const Path& folder, int how) {
+  Fd lock{::open(folder.c_str(), O_RDONLY | O_CLOEXEC)};
+  return lock && flock(lock.get(), how | LOCK_NB) == 0 ? std::move(lock) : Fd{};
+}
+
+Result<InputLabel> read_label(const Path& folder) {
+  return read_file(folder / "take", kLabelBytes).map([](Bytes bytes) {
+    bytes.resize(kLabelBytes);
+    Reader in{bytes};
+    return InputLabel{TakeId{in.u64()}, in.u8() != 0, Duration{static_cast<std::int64_t>(in.u64())}};
+  });
+}
+
+// The last bytes that the disk has of a take without a gap, as one record with the latest birth. Its
+// `previous` is the last segment that was stored by then.
+Result<Segment> read_end_of(TakeId take, const Path& data) {
+  const auto chunks = list_chunks(data);
+  const auto spooled = list_kept(data);
+  if (!chunks || !spooled) return fail("{}", !chunks ? chunks.error() : spooled.error());
+  std::vector<std::vector<Path>> writers = by_writer({spooled->begin(), spooled->end()});
+  writers.push_back(*chunks);
+  Segment end{.previous = 1, .source = {take}};
+  std::multimap<std::int64_t, Segment> records;
+  for (const std::vector<Path>& files : writers) {
+    for (const Path& file : std::span{files}.last(std::min(files.size(), kLastFiles))) {
+      auto chunk = read_chunk(file);
+      if (!chunk) return fail("{}", chunk.error());
+      for (Segment& record : chunk->segments) {
+        end.previous = std::max(end.previous, &files == &writers.back() ? record.id : record.previous);
+        if (record.source.take != take) continue;
+        end.born = std::max(end.born, record.born);
+        const std::int64_t offset = record.source.offset;
+        records.emplace(offset, std::move(record));
+      }
+    }
+  }
+  for (const auto& [offset, record] : records) {
+    if (offset > end.source.plus(end.media.size()).offset) {
+      end.source = record.source;
+      end.media.clear();
+    }
+    const std::int64_t had =
+        std::min(end.source.plus(end.media.size()).offset - offset, std::ssize(record.media));
+    end.media.insert(end.media.end(), record.media.begin() + had, record.media.end());
+  }
+  return end;
+}
+
+Result<> spool_log(const Path& data) {
+  const auto cuts = read_input_log(data);
+  if (!cuts) return fail("{}", cuts.error());
+  if (Disk disk; !cuts->empty()) {
+    const Path file = chunk_path(kept_in(data), cuts->front().id, Salt{Reader{fresh_seed()}.u64()});
+    if (!write_kept(file, 0, *cuts, disk)) {
+      auto failed = fail_errno("cannot write {}", file.string());
+      ::unlink(file.c_str());
+      return failed;
+    }
+    note_held(file, {Held::Edge::of(cuts->front()), Held::Edge::of(cuts->back())});
+    if (cuts->front().previous == 0) seal_kept(file);
+  }
+  return {};
+}
+
+void remove_log(const Path& folder) {
+  std::error_code ignored;
+  std::filesystem::remove(folder / "take", ignored);
+  std::filesystem::remove_all(folder, ignored);
+}
+
+}  // namespace
+
+void adopt_input_log(const Path& data) {
+  if (!locked(input_log_in(data), LOCK_SH)) return;
+  if (const auto spooled = spool_log(data); !spooled)
+    warn("lost the input that waited in the log at the last crash or stop: " + spooled.error());
+  remove_log(input_log_in(data));
+}
+
+Result<InputLogFolder> InputLogFolder::create(const Path& data) {
+  adopt_input_log(data);
+  const Path path = input_log_in(data);
+  Disk disk;
+  Fd lock{create_folders(path, disk) ? ::open(path.c_str(), O_RDONLY | O_CLOEXEC) : -1};
+  if (!lock || flock(lock.get(), LOCK_EX | LOCK_NB) != 0) return fail_errno("cannot use {}", path.string());
+  return InputLogFolder{path, std::move(lock)};
+}
+
+InputLogFolder::~InputLogFolder() {
+  if (lock_ && !is_there(path_ / "take")) remove_log(path_);
+}
+
+void InputLogFolder::discard() const { remove_log(path_); }
+
+Result<> label_input_log(const Path& data, const InputLabel& label) {
+  if (!is_there(input_log_in(data))) return {};
+  const Path path = input_log_in(data) / "take";
+  Bytes bytes(kLabelBytes);
+  Writer out{bytes};
+  out.u64(static_cast<std::uint64_t>(label.take));
+  out.u8(label.alone ? 1 : 0);
+  out.u64(label.clock_offset.count());
+  Disk disk;
+  const Fd file{::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644)};
+  if (file && disk.write(file, 0, bytes) && disk.sync(file) && disk.sync_entry(path)) return {};
+  return fail_errno("cannot write {}", path.string());
+}
+
+void unlabel_input_log(const Path& data) { ::unlink((input_log_in(data) / "take").c_str()); }
+
+Result<std::vector<Segment>> read_input_log(const Path& data) {
+  const Path folder = input_log_in(data);
+  if (!is_there(folder / "take")) return {};
+  if (!locked(folder, LOCK_SH) && errno == EWOULDBLOCK) return {};
+  const auto label = read_label(folder);
+  const auto log = RollingLog::read(folder, kTsPacketBytes);
+  if (!is_there(folder / "take")) return {};  // A start has spooled it meanwhile.
+  if (!label || !log) return fail("{}", !label ? label.error() : log.error());
+  if (label->take == TakeId{} || log->empty()) return {};
+  return read_end_of(label->take, data).map([&](const Segment& last) {
+    const StreamEnd end{last.media, last.media.empty()
+                                        ? kLongAgo
+                                        : Instant{last.born.time_since_epoch() - label->clock_offset}};
+    std::vector<Segment> cuts;
+    TakeOffset source = last.source.plus(last.media.size());
+    for (SegmentId id = highest_kept(data); Cut & cut : cut_rest(end, rest_of_log(end, *log))) {
+      cuts.push_back({.id = ++id,
+                      .born = EventTime{cut.born.time_since_epoch() + label->clock_offset},
+                      .keyframe = cut.keyframe,
+                      .size = cut.size,
+                      .media = std::move(cut.media),
+                      .previous = label->alone ? last.previous : 0,
+                      .source = std::exchange(source, source.plus(cut.size))});
+    }
+    return cuts;
+  });
+}
+
+}  // namespace mixcast

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "base/segment.h"
+#include "platform/os/system.h"
+
+// mixcast-ingest appends all input to a RollingLog before it waits for anything: the origin, the transcoder
+// or SRT's latency. What that log has beyond the last stored packet goes on from there in the same take,
+// without any transcoded rungs. It counts for as long as it has a label.
+namespace mixcast {
+
+inline Path input_log_in(const Path& data) { return data / "ahead"; }
+
+// The log's folder. It is locked for as long as this lives, and then removed unless it has a label.
+class InputLogFolder {
+ public:
+  // It adopts an earlier log first.
+  static Result<InputLogFolder> create(const Path& data);
+  InputLogFolder(InputLogFolder&&) = default;
+  ~InputLogFolder();
+
+  // What comes after an End is not recorded.
+  void discard() const;
+
+ private:
+  InputLogFolder(Path path, Fd lock) : path_(std::move(path)), lock_(std::move(lock)) {}
+
+  Path path_;
+  Fd lock_;
+};
+
+struct InputLabel {
+  TakeId take{};
+  bool alone = true;      // The origin has no partners.
+  Duration clock_offset;  // The event clock less the host's.
+};
+
+// Says whose input the log has, if one is being written.
+Result<> label_input_log(const Path& data, const InputLabel& label);
+// Once all of the input is stored.
+void unlabel_input_log(const Path& data);
+// What a crash or a stop has left only there, as cuts of the spool. None while its server runs.
+Result<std::vector<Segment>> read_input_log(const Path& data);
+// At a start: moves that into the spool, or warns of its loss.
+void adopt_input_log(const Path& data);
+
+}  // namespace mixcast

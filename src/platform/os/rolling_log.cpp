@@ -1,0 +1,123 @@
+#include "platform/os/rolling_log.h"
+
+#include <fcntl.h>
+
+#include <map>
+
+#include "platform/os/pipe.h"
+
+namespace mixcast {
+namespace {
+
+constexpr Duration kPeriod = 125ms;
+constexpr Duration kFileLength = 2s;
+constexpr Duration kTimeToStore = 3s;  // For the reader.
+// Only a disk that hangs lets this much gather.
+constexpr std::size_t kMostUnwrittenBytes = 64 << 20;
+
+Result<std::map<long, Path>> list_files(const Path& folder) {
+  std::map<long, Path> files;
+  std::error_code error;
+  for (std::filesystem::directory_iterator each{folder, error}; !error && each != end(each);
+       each.increment(error)) {
+    if (each->path().extension() == ".ts")
+      files[std::strtol(each->path().stem().c_str(), nullptr, 10)] = each->path();
+  }
+  if (error) return fail("cannot list {}: {}", folder.string(), error.message());
+  return files;
+}
+
+Result<> sync_path(const Path& path) {
+  if (fdatasync(Fd{::open(path.c_str(), O_RDONLY | O_CLOEXEC)}.get()) == 0) return {};
+  return fail_errno("cannot sync {}", path.string());
+}
+
+}  // namespace
+
+Result<Bytes> RollingLog::read(const Path& folder, std::size_t record_bytes) {
+  const auto files = list_files(folder);
+  if (!files) return fail("{}", files.error());
+  Bytes log;
+  for (const auto& [number, path] : *files) {
+    if (!files->contains(number - 1)) log.clear();
+    auto bytes = read_file(path, SIZE_MAX);
+    if (!bytes) return bytes;
+    bytes->resize(bytes->size() / record_bytes * record_bytes);
+    log.insert(log.end(), bytes->begin(), bytes->end());
+  }
+  return log;
+}
+
+RollingLog::RollingLog(Path folder, std::size_t inherited, Untaken untaken,
+                       std::function<void(const std::string&)> on_failure)
+    : folder_(std::move(folder)),
+      untaken_(std::move(untaken)),
+      on_failure_(std::move(on_failure)),
+      added_(inherited) {}
+
+void RollingLog::add(ByteView bytes) {
+  const std::lock_guard lock{mutex_};
+  if (unwritten_.size() > kMostUnwrittenBytes) unwritten_.clear();
+  unwritten_.insert(unwritten_.end(), bytes.begin(), bytes.end());
+  added_ += bytes.size();
+}
+
+void RollingLog::run(const std::stop_token& stop) {
+  std::unique_lock lock{mutex_};
+  std::uint64_t written = added_ - unwritten_.size();
+  lock.unlock();
+  for (const auto& [number, path] : list_files(folder_).value_or(std::map<long, Path>{})) {
+    files_.push_back({path, written});
+    next_number_ = number + 1;
+  }
+  for (Instant began = host_now(); !stop.stop_requested();) {
+    lock.lock();
+    stopped_.wait_for(lock, stop, began + kPeriod - host_now(), [] { return false; });
+    began = host_now();
+    const Bytes bytes = std::exchange(unwritten_, {});
+    const std::uint64_t end = added_;
+    lock.unlock();
+    const std::uint64_t taken = end - std::min<std::uint64_t>(untaken_(), end);
+    if (std::exchange(written, end) + bytes.size() != end) begin_anew();
+    const Result<> outcome = write(bytes, end).and_then([&] { return taken < end ? sync() : Result<>{}; });
+    outcome ? remove_taken(taken) : begin_anew();
+    if (!outcome && on_failure_) std::exchange(on_failure_, nullptr)(outcome.error());
+  }
+}
+
+Result<> RollingLog::write(ByteView bytes, std::uint64_t end) {
+  if (bytes.empty()) return {};
+  if (files_.empty() || host_now() - kFileLength > files_.back().began) {
+    files_.push_back({.path = folder_ / fmt::format("{}.ts", next_number_++), .began = host_now()});
+    has_new_file_ = true;
+  }
+  File& file = files_.back() = {files_.back().path, end, files_.back().began};
+  const Fd fd{::open(file.path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644)};
+  if (!fd || !write_all(fd.get(), bytes)) return fail_errno("cannot write {}", file.path.string());
+  return {};
+}
+
+// All of them, since whoever adopts the log must find in it where the reader had got to.
+Result<> RollingLog::sync() {
+  for (File& file : files_) {
+    if (auto synced = std::exchange(file.is_synced, true) ? Result<>{} : sync_path(file.path); !synced)
+      return synced;
+  }
+  return std::exchange(has_new_file_, false) ? sync_path(folder_) : Result<>{};
+}
+
+// One more stays than the reader has taken, in case it was held up before it could store that.
+void RollingLog::remove_taken(std::uint64_t taken) {
+  const Instant now = host_now();
+  for (File& file : files_) file.taken = std::min(file.taken, file.end <= taken ? now : kNever);
+  for (; files_.size() > 2 && files_[1].taken < now - kTimeToStore; files_.pop_front())
+    ::unlink(files_.front().path.c_str());
+}
+
+// A number is skipped, since a power cut may bring removed files back.
+void RollingLog::begin_anew() {
+  for (const File& file : std::exchange(files_, {})) ::unlink(file.path.c_str());
+  ++next_number_;
+}
+
+}  // namespace mixcast

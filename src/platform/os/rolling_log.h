@@ -1,0 +1,60 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <functional>
+#include <thread>
+
+#include "platform/os/system.h"
+
+namespace mixcast {
+
+// Keeps the end of a stream in a folder, until its reader has long had it. It writes on a thread of its own,
+// into files of a few seconds that are named N.ts. While the reader keeps up nothing is synced, so the files
+// are as a rule removed before they reach the disk.
+class RollingLog {
+ public:
+  // How many of the latest bytes the reader has yet to take charge of.
+  using Untaken = std::function<std::size_t()>;
+
+  // What such a folder holds without a break, in whole records of that size.
+  static Result<Bytes> read(const Path& folder, std::size_t record_bytes);
+
+  // It goes on after the files that are there, of which the reader is to get `inherited` bytes again. Both
+  // functions are called on its thread, the second at most once.
+  RollingLog(Path folder, std::size_t inherited, Untaken untaken,
+             std::function<void(const std::string&)> on_failure);
+
+  // It never blocks.
+  void add(ByteView bytes);
+
+ private:
+  struct File {
+    Path path;
+    std::uint64_t end = 0;  // In the stream.
+    Instant began = kLongAgo;
+    Instant taken = kNever;
+    bool is_synced = false;
+  };
+
+  void run(const std::stop_token& stop);
+  Result<> write(ByteView bytes, std::uint64_t end);
+  Result<> sync();
+  void remove_taken(std::uint64_t taken);
+  void begin_anew();
+
+  const Path folder_;
+  const Untaken untaken_;
+  std::function<void(const std::string&)> on_failure_;
+  std::mutex mutex_;  // For the next three.
+  std::condition_variable_any stopped_;
+  Bytes unwritten_;
+  std::uint64_t added_;
+
+  std::deque<File> files_;
+  long next_number_ = 0;
+  bool has_new_file_ = false;  // Whose name is not synced.
+  std::jthread thread_{std::bind_front(&RollingLog::run, this)};
+};
+
+}  // namespace mixcast
