@@ -1,13 +1,16 @@
 // Inputs that are unusual or fail. mixcast-ingest runs alone.
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { createSocket } from "node:dgram";
 import { openSync, readdirSync, readFileSync, writeFileSync } from "node:fs";
+import { networkInterfaces } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
 
 import { MIXCAST, Show, until } from "./harness.mjs";
 
 const INGEST = `${MIXCAST}-ingest`;
+const ownsNetwork = Object.values(networkInterfaces()).flat().some(({ address }) => address === "192.0.2.2");
 
 test("a packet that a silence splits between two datagrams is kept, and junk is counted", () =>
   Show.of(async (show) => {
@@ -39,6 +42,21 @@ test("a UDP encoder that restarts at once from another port loses nothing", () =
     await udpSender(show)(second);
     await until("all has come", () => ingest.out === first + second, 10);
   }));
+
+// The addresses exist only in this script's own network namespace.
+for (const [list, stranger, encoder] of [["", "11.0.0.1", "10.0.0.1"], ["?from=11.0.0.0/24", "10.0.0.1", "11.0.0.1"]]) {
+  test(`udp://IP:PORT${list} takes video from ${encoder}, and not from ${stranger}`, { skip: !ownsNetwork }, () =>
+    Show.of(async (show) => {
+      await show.makeClip("clip.ts", 1);
+      const origin = await show.broadcast("--input", `udp://${show.origin}:9000${list}`, "--no-port-mapping");
+      for (const from of [stranger, encoder]) {
+        execFileSync("ip", ["address", "replace", `${from}/32`, "dev", "lo"]);
+        await show.ffmpeg(`-i clip.ts -c copy -f mpegts udp://${show.origin}:9000?localaddr=${from}`).exited;
+      }
+      await origin.says(new RegExp(`refused UDP from ${stranger}.*\\?from=[^]*UDP from ${encoder}:\\d+ is publishing`));
+      assert.doesNotMatch(origin.err, new RegExp(`${stranger}:\\d+ is publishing`));
+    }));
+}
 
 test("the transcoder outlasts a stall of a UDP sender", () =>
   Show.of(async (show) => {

@@ -23,6 +23,7 @@ std::vector<std::string> ingest_words(const std::vector<Source>& sources, const 
   for (const Source& source : sources) {
     words.push_back(source.kind);
     if (source.is_on_network()) words.push_back(source.address.to_string());
+    if (!source.senders.empty()) words.back() += "?" + source.senders;
     if (source.kind == "file") words.push_back(source.path);
   }
   return words;

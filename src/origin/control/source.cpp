@@ -6,6 +6,7 @@
 #include <sstream>
 
 #include "platform/net/resolve.h"
+#include "platform/net/sender_list.h"
 
 namespace mixcast {
 
@@ -39,6 +40,18 @@ Result<Source> srt_caller(const Address& encoder, const std::string& query) {
   return source;
 }
 
+Result<Source> udp_input(const Address& address, const std::string& query) {
+  constexpr std::string_view kFrom = "?from=";
+  if (query.empty() && is_public(address))
+    return fail("UDP has no key, so anybody could go on air at {}. Add the encoder's address: ?from=IP",
+                address.to_string());
+  if (query.empty()) return Source{.kind = "udp", .address = address};
+  if (!query.starts_with(kFrom)) return fail("UDP's only option is ?from=, with the senders' addresses");
+  const std::string senders = query.substr(kFrom.size());
+  return SenderList::parse(senders).map(
+      [&](const SenderList&) { return Source{.kind = "udp", .address = address, .senders = senders}; });
+}
+
 }  // namespace
 
 Result<Source> Source::parse(const std::string& text) {
@@ -46,10 +59,12 @@ Result<Source> Source::parse(const std::string& text) {
   if (text == "test") return Source{.kind = "test"};
   for (const std::string kind : {"rtmp", "rtmps", "srt", "udp", "whip", "whips"}) {
     if (!text.starts_with(kind + "://")) continue;
-    const std::string url = text.substr(0, kind == "srt" ? text.find('?') : std::string::npos);
+    const std::string url =
+        text.substr(0, kind == "srt" || kind == "udp" ? text.find('?') : std::string::npos);
     const auto address = resolve(url.substr(kind.size() + 3));
     if (!address || address->port == 0)
       return fail("'{}' is not an address to listen on, like {}://0.0.0.0:9000", url, kind);
+    if (kind == "udp") return udp_input(*address, text.substr(url.size()));
     if (url != text) return srt_caller(*address, text.substr(url.size() + 1));
     return Source{.kind = kind, .address = *address};
   }

@@ -14,6 +14,7 @@ struct Source {
       kind;  // "rtmp", "rtmps", "srt", "srt-caller", "udp", "whip", "whips", "file", "test" or "stdin".
   std::string path;                              // A file's.
   Address address;                               // Where the first seven listen, or call.
+  std::string senders;                           // Of "udp": a SenderList, if it has one.
   std::vector<std::string> settings;             // NAME=value, for mixcast-ingest's environment.
   std::optional<http::Certificate> certificate;  // Of "rtmps" and "whips".
 

@@ -26,6 +26,8 @@ Listener call_srt(SrtCall call, Stage& stage);
 // Offers come by HTTP, and media by UDP, to the same port number.
 Result<Listener> listen_whip(const Address& address, const std::optional<http::Certificate>& tls,
                              Stage& stage);
-Result<Listener> listen_udp(const Address& address, Stage& stage);
+// `senders` is a SenderList. Without one, none may have a public address, unless it sends to a multicast
+// group.
+Result<Listener> listen_udp(const Address& address, const std::string& senders, Stage& stage);
 
 }  // namespace mixcast::ingest

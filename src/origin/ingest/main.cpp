@@ -15,7 +15,7 @@ namespace {
 constexpr std::string_view kUsage =
     "usage: mixcast-ingest [program N]... [transcode HEIGHT:KBPS]... [language CODE]... [rung NAME]... "
     "[marks] [log FOLDER] {test | stdin | file PATH | "
-    "{rtmp|rtmps|srt|srt-caller|udp|whip|whips} IP:PORT ...}";
+    "{rtmp|rtmps|srt|srt-caller|udp|whip|whips} IP:PORT[?SENDERS] ...}";
 
 std::string setting(const char* name) {
   const char* value = std::getenv(name);
@@ -24,8 +24,9 @@ std::string setting(const char* name) {
 
 http::Certificate certificate() { return {setting("MIXCAST_TLS_CHAIN"), setting("MIXCAST_TLS_KEY")}; }
 
-Result<Listener> listen(const std::string& protocol, const Address& address, Stage& stage) {
-  if (protocol == "udp") return listen_udp(address, stage);
+Result<Listener> listen(const std::string& protocol, const Address& address, const std::string& senders,
+                        Stage& stage) {
+  if (protocol == "udp") return listen_udp(address, senders, stage);
   if (stage.key().empty()) return fail("MIXCAST_STREAM_KEY is not set");
   if (protocol == "rtmp") return listen_rtmp(address, {}, stage);
   if (protocol == "rtmps")
@@ -48,7 +49,10 @@ Result<> serve_encoders(std::span<const std::string> words, Stage& stage) {
   unsetenv("MIXCAST_TLS_PAIR");  // FFmpeg has no use for it.
   std::vector<Listener> listeners;
   for (; !words.empty(); words = words.subspan(2)) {
-    auto listener = Address::parse(words[1]).and_then([&](auto at) { return listen(words[0], at, stage); });
+    const std::string address = words[1].substr(0, words[1].find('?'));
+    const std::string senders = words[1].substr(std::min(address.size() + 1, words[1].size()));
+    auto listener =
+        Address::parse(address).and_then([&](auto at) { return listen(words[0], at, senders, stage); });
     if (!listener) return tl::unexpected{listener.error()};
     listeners.push_back(*listener);
   }

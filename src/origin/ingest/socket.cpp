@@ -17,11 +17,11 @@ void make_room_for_keyframes(const Fd& port) {
   setsockopt(port.get(), SOL_SOCKET, SO_RCVBUF, &room, sizeof room);
 }
 
+}  // namespace
+
 bool is_multicast(const Address& address) {
   return address.is_v4() ? IN_MULTICAST(address.v4_ip()) : address.ip[0] == 0xff;
 }
-
-}  // namespace
 
 Result<std::shared_ptr<Fd>> open_port(int type, const Address& address) {
   const SocketAddress local = to_socket_address(address, address.is_v4());

@@ -11,6 +11,7 @@
 
 namespace mixcast::ingest {
 
+[[nodiscard]] bool is_multicast(const Address& address);
 // A blocking socket, SOCK_STREAM or SOCK_DGRAM, that encoders can reach.
 Result<std::shared_ptr<Fd>> open_port(int type, const Address& address);
 

@@ -5,6 +5,7 @@
 #include "origin/ingest/listeners.h"
 #include "origin/ingest/rtp_payload.h"
 #include "origin/ingest/socket.h"
+#include "platform/net/sender_list.h"
 
 namespace mixcast::ingest {
 namespace {
@@ -14,6 +15,8 @@ constexpr Duration kLongestWait = kYieldAfterSilence + kFalteringAfterSilence;
 constexpr std::size_t kMostWaitingBytes = 32 << 20;
 constexpr std::size_t kMostWaiting = 32'768;
 constexpr int kLookMs = 50;
+constexpr std::string_view kNotListed =
+    "UDP has no key, and this sender is not listed. If it is your encoder, add ?from=IP to --input";
 
 struct Datagram {
   Address from;
@@ -26,10 +29,13 @@ std::string describe(const Address& sender) { return "UDP from " + sender.to_str
 // UDP has no connections: the publisher is whoever sent first, until it falls silent.
 class UdpPublisher {
  public:
-  explicit UdpPublisher(Stage& stage) : stage_(stage) {}
+  using Filter = std::function<bool(const Address& sender)>;
+
+  UdpPublisher(Filter admits, Stage& stage) : admits_(std::move(admits)), stage_(stage) {}
 
   void receive(Datagram datagram) {
     if (is_on_air(datagram.from)) return write(datagram.bytes);
+    if (!admits_(datagram.from)) return refuse(datagram.from, kNotListed);
     waiting_bytes_ += datagram.bytes.size();
     waiting_.push_back(std::move(datagram));
     const Instant now = waiting_.back().arrived;
@@ -66,13 +72,14 @@ class UdpPublisher {
     waiting_bytes_ -= oldest.bytes.size();
     return oldest;
   }
-  void refuse_oldest() {
-    const Address from = take_oldest().from;
+  void refuse_oldest() { refuse(take_oldest().from, kTaken); }
+  void refuse(const Address& from, std::string_view why) {
     if (host_now() < next_refusal_) return;
     next_refusal_ = host_now() + 1s;
-    tell_refusal(describe(from), kTaken);
+    tell_refusal(describe(from), why);
   }
 
+  Filter admits_;
   Stage& stage_;
   std::unique_ptr<Stage::Turn> turn_;
   Address sender_;
@@ -89,8 +96,7 @@ Instant arrival_at(const Fd& port) {
          std::max<Duration>(wall_clock() - EventTime{stamp.tv_sec * 1s + stamp.tv_usec * 1us}, 0s);
 }
 
-[[noreturn]] void receive_forever(const Fd& port, Stage& stage) {
-  UdpPublisher publisher{stage};
+[[noreturn]] void receive_forever(const Fd& port, UdpPublisher publisher) {
   Bytes buffer(65'536);
   for (pollfd readable{port.get(), POLLIN};; poll(&readable, 1, kLookMs)) {
     SocketAddress from{};
@@ -107,10 +113,18 @@ Instant arrival_at(const Fd& port) {
 
 }  // namespace
 
-Result<Listener> listen_udp(const Address& address, Stage& stage) {
+Result<Listener> listen_udp(const Address& address, const std::string& senders, Stage& stage) {
+  UdpPublisher::Filter admits = [address](const Address& from) {
+    return is_multicast(address) || !is_public(from);
+  };
+  if (!senders.empty()) {
+    const auto list = SenderList::parse(senders);
+    if (!list) return fail("{}", list.error());
+    admits = std::bind_front(&SenderList::has, *list);
+  }
   return open_udp_input(address).map([&](const std::shared_ptr<Fd>& port) -> Listener {
     arrival_at(*port);
-    return [port, &stage] { receive_forever(*port, stage); };
+    return [port, admits, &stage] { receive_forever(*port, {admits, stage}); };
   });
 }
 
