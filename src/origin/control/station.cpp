@@ -1,6 +1,7 @@
 #include "origin/control/station.h"
 
 #include "base/crypto/hex.h"
+#include "origin/api/key_change.h"
 #include "origin/archive/high_water.h"
 #include "origin/control/handouts.h"
 #include "platform/os/stop.h"
@@ -176,7 +177,7 @@ void Station::follow(const api::Snapshot& now) {
   controls_.webhooks.follow(now.settings.webhooks, now.current_at);
   lock.unlock();
   if (std::exchange(is_renamed_, is_renamed(now)) != is_renamed(now)) show_addresses();
-  if (std::exchange(stream_key_, now.stream_key) != now.stream_key) change_key(now);
+  if (stream_key_ != now.stream_key) change_key(now);
   name_old_keys(now);
 }
 
@@ -192,7 +193,9 @@ void Station::name_old_keys(const api::Snapshot& now) {
 
 void Station::change_key(const api::Snapshot& now) {
   if (controls_.admissions) controls_.admissions->note_old_key_held(now.key_checked_at);
-  controls_.ingest.set_key(stream_key_, now.key_checked_at).or_else(warn);
+  const Instant held_until =
+      api::key_held_until(now, std::exchange(stream_key_, now.stream_key), host_now(), wall_clock());
+  controls_.ingest.set_key(stream_key_, held_until).or_else(warn);
   if (now.lacks_key) warn(kLacksKey);
   room_->notice(now.lacks_key ? kLacksKey : "the stream key has changed");
   show_addresses();
