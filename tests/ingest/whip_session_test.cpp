@@ -8,16 +8,26 @@
 namespace mixcast::ingest::whip {
 namespace {
 
-// The log of a session that ends after `silence`, with this shell command in FFmpeg's place.
+// For as long as it lives, this shell command is in FFmpeg's place.
+class FakeFfmpeg {
+ public:
+  explicit FakeFfmpeg(std::string_view command) {
+    const std::filesystem::path ffmpeg = scratch_ / "ffmpeg";
+    std::ofstream{ffmpeg} << "#!/bin/sh\nexec " << command << '\n';
+    std::filesystem::permissions(ffmpeg, std::filesystem::perms::owner_all);
+    setenv("PATH", (ffmpeg.parent_path().string() + ":" + path_).c_str(), 1);
+  }
+  ~FakeFfmpeg() { setenv("PATH", path_.c_str(), 1); }
+
+ private:
+  const testing::Scratch scratch_;
+  const std::string path_ = std::getenv("PATH");
+};
+
+// The log of a session that ends after `silence`, with that command in FFmpeg's place.
 std::string log_with(std::string_view converter, Duration silence = 0s) {
-  const testing::Scratch scratch;
-  const std::filesystem::path ffmpeg = scratch / "ffmpeg";
-  std::ofstream{ffmpeg} << "#!/bin/sh\nexec " << converter << '\n';
-  std::filesystem::permissions(ffmpeg, std::filesystem::perms::owner_all);
-  const std::string path = std::getenv("PATH");
-  setenv("PATH", (ffmpeg.parent_path().string() + ":" + path).c_str(), 1);
+  const FakeFfmpeg fake{converter};
   auto remuxer = Remuxer::start(true, {});
-  setenv("PATH", path.c_str(), 1);
 
   ::testing::internal::CaptureStderr();
   Stage stage;
@@ -31,6 +41,18 @@ TEST(WhipSession, AudioThatIsNotConvertedAtTheEndIsLogged) {
   const auto says_so = ::testing::HasSubstr("lost the last audio of a publisher");
   EXPECT_THAT(log_with("sleep 30"), says_so);
   EXPECT_THAT(log_with("sed d"), ::testing::Not(says_so));
+}
+
+TEST(WhipSession, AnotherConverterDeliversWhatOneThatHangsHasKept) {
+  const FakeFfmpeg hangs_once{
+      R"(sh -c 'mkdir "$0.ran" && exec sleep 30; PATH=${PATH#*:} exec ffmpeg "$@"' "$0" "$@")"};
+  Remuxer remuxer = Remuxer::start(true, {}).value();
+  for (int index = 0; index < 100; ++index)
+    remuxer.add({.is_video = false, .time = 1s + 20ms * index, .bytes = {0xf8, 0xff, 0xfe}});  // Silence.
+  std::int64_t ticks = 0;
+  for (const AccessUnit& frame : read_units(remuxer.finish())) ticks += frame.duration;
+  EXPECT_NEAR(static_cast<double>(ticks) / kTsTicksPerSecond, 2, 0.05);
+  EXPECT_FALSE(remuxer.is_converting());
 }
 
 TEST(WhipSession, ASlowConverterMayFinish) {

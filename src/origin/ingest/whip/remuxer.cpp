@@ -9,6 +9,8 @@ namespace {
 constexpr int kPmtPid = 0x1000;
 constexpr int kOpusPid = 0x101;
 constexpr Duration kLongestFinish = 10s;  // Then it has hung. An End is answered after 15 s.
+constexpr Duration kUsualFinish = 3s;
+constexpr std::size_t kMostUnconvertedFrames = 16'384;
 // `async` fills a lost packet's time with silence, and follows a step in the timestamps.
 constexpr const char* kConversion =
     "-probesize 32 -analyzeduration 0 -copyts -f mpegts -i pipe:0 -af aresample=async=1:min_hard_comp=0.01 "
@@ -42,7 +44,8 @@ void Remuxer::add(const Receiver::Frame& frame) {
     picture_ms_ = std::max<std::int64_t>(frame.time / 1ms, picture_ms_ + 1);
     muxer_.add_picture(0, {picture_ms_, picture_ms_, frame.keyframe, frame.bytes});
   } else if (converter_) {
-    converter_->write(pack_opus(frame));
+    if (unconverted_.size() == kMostUnconvertedFrames) unconverted_.pop_front();
+    converter_->write(unconverted_.emplace_back(pack_opus(frame)));
   }
 }
 
@@ -60,9 +63,28 @@ Bytes Remuxer::pack_opus(const Receiver::Frame& frame) {
 
 void Remuxer::add_converted(ByteView packets) {
   for (const TsPacket packet : ts_packets(packets)) {
-    for (const AccessUnit& frame : converted_.add(packet).finished)
+    for (const AccessUnit& frame : converted_.add(packet).finished) {
+      // A spare goes back a little.
+      if (!converter_ && converted_pts_ && ticks_between(*converted_pts_, frame.pts) < frame.duration / 2)
+        continue;
+      converted_pts_ = frame.pts;
       muxer_.add_sound(0, frame.pts * 1000 / kTsTicksPerSecond, frame.bytes);
+    }
   }
+  const auto is_converted = [&](ByteView opus) {
+    return ticks_between(TsPacket{opus.first(kTsPacketBytes)}.dts().value_or(0), converted_pts_.value_or(0)) >
+           0;
+  };
+  while (converted_pts_ && unconverted_.size() > 1 && is_converted(unconverted_[1])) unconverted_.pop_front();
+}
+
+std::optional<TranscoderProcess> Remuxer::start_spare() const {
+  auto spare = TranscoderProcess::start(ffmpeg({split(kConversion)}));
+  if (!spare) return std::nullopt;
+  spare->write(opus_tables());
+  for (const Bytes& frame : unconverted_) spare->write(frame);
+  spare->close();
+  return std::move(*spare);
 }
 
 Result<Bytes> Remuxer::poll() {
@@ -79,10 +101,25 @@ Bytes Remuxer::finish() {
   if (!converter_) return muxer_.take();
   TranscoderProcess& converter = *converter_;
   converter.close();
-  for (const Instant limit = host_now() + kLongestFinish; !converter.has_ended() && host_now() < limit;) {
-    auto interests = converter.interests();
-    ::poll(interests.data(), interests.size(), 5);
-    add_converted(converter.advance());
+  const Instant began = host_now();
+  const auto await = [&](Duration patience, const std::function<bool()>& is_done) {
+    for (; !converter.has_ended() && !is_done() && host_now() < began + patience;
+         add_converted(converter.advance())) {
+      auto interests = converter.interests();
+      ::poll(interests.data(), interests.size(), 5);
+    }
+  };
+  await(kUsualFinish, [] { return false; });
+  auto spare = converter.has_ended() ? std::nullopt : start_spare();
+  Bytes spares;
+  await(kLongestFinish, [&] {
+    if (spare) std::ranges::copy(spare->advance(), std::back_inserter(spares));
+    return spare && spare->has_ended() && !spares.empty();
+  });
+  if (spare && spare->has_ended() && !spares.empty()) {
+    converter_.reset();
+    converted_ = {};
+    add_converted(spares);
   }
   return muxer_.take();
 }

@@ -16,7 +16,7 @@ class Remuxer {
   void add(const Receiver::Frame& frame);
   // Whole TS packets. Call it every few milliseconds. It fails if FFmpeg has died.
   Result<Bytes> poll();
-  // The rest, for which it waits.
+  // The rest, for which it waits. If FFmpeg hangs, another gets what that has not delivered.
   [[nodiscard]] Bytes finish();
   // After `finish`, the audio that FFmpeg still has is lost.
   [[nodiscard]] bool is_converting() const { return converter_ && !converter_->has_ended(); }
@@ -26,12 +26,15 @@ class Remuxer {
 
   [[nodiscard]] Bytes pack_opus(const Receiver::Frame& frame);
   void add_converted(ByteView packets);
+  [[nodiscard]] std::optional<TranscoderProcess> start_spare() const;
 
   TsMuxer muxer_;
   std::int64_t picture_ms_ = 0;
   std::optional<TranscoderProcess> converter_;
   int opus_counter_ = 0;
   StreamReader converted_;
+  std::optional<std::int64_t> converted_pts_;  // The latest.
+  std::deque<Bytes> unconverted_;              // Each is a frame of Opus in its packets.
 };
 
 }  // namespace mixcast::ingest::whip
