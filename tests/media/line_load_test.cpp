@@ -4,6 +4,7 @@
 
 #include "base/random.h"
 #include "media/input_dater.h"
+#include "tests/support/known_issue.h"
 #include "tests/support/packets.h"
 
 namespace mixcast::testing {
@@ -96,13 +97,22 @@ TEST(LineLoad, ASlowEncoderWhoseFramesHaveOneSizeIsPlayed) {
   for (int i = 0; i < 500; ++i) venue.send();
   venue.frame_time = 50ms;
   for (int i = 0; i < 1000; ++i) venue.send();
-  EXPECT_GT(venue.send().age, 6s);
+  const Duration age_after_50_s = venue.send().age;
+  known_issue([&] { EXPECT_LT(age_after_50_s, 1s); });
   for (int i = 0; i < 400; ++i) venue.send();
   for (int i = 0; i < 5000; ++i) ASSERT_LT(venue.send().age, 1s) << i;
   EXPECT_GT(venue.forgiven_lag(), 60s);
   venue.frame_time = 40ms;
   for (int i = 0; i < 30 * 25; ++i) venue.send();
   EXPECT_LT(venue.send().age, 1s) << "It is played again once it keeps pace.";
+}
+
+TEST(LineLoad, ANarrowLineWhoseFramesHaveOneSizePassesNoOldVideoAsLiveInThatMinute) {
+  Venue venue{1};
+  venue.make_frames_even();
+  for (int i = 0; i < 500; ++i) venue.send();
+  venue.capacity = 0.8;
+  for (int i = 0; i < 1000; ++i) ASSERT_LT(venue.send().too_young, 3s) << i;
 }
 
 TEST(LineLoad, AnEncoderThatPacesItsPacketsALittleTooSlowlyIsPlayed) {
