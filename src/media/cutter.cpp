@@ -160,6 +160,7 @@ void Cutter::add_tables(Instant born, const TsPacket& packet) {
 
 void Cutter::begin_keyframe() {
   cut();
+  if (!saw_keyframe_) lead_in_.end(tables_.media);
   // Input that began between the tables and their keyframe gives a player nothing to start from.
   open_.keyframe = saw_keyframe_ || !tables_.media.empty();
   saw_keyframe_ = true;

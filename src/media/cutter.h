@@ -31,9 +31,7 @@ class Cutter {
   // Before any packet: they will go on from these, which have been cut elsewhere.
   void go_on_after(ByteView packets);
   // What follows is another encoder's. Its video is left out up to a keyframe, unless the timestamps go on.
-  void begin_stream() {
-    if (saw_keyframe_) openings_.emplace();
-  }
+  void begin_stream() { saw_keyframe_ ? void(openings_.emplace()) : lead_in_.allow_editing(); }
 
   [[nodiscard]] std::optional<Cut> poll_cut();
   [[nodiscard]] Instant next_wakeup() const;

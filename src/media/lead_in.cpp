@@ -1,5 +1,9 @@
 #include "media/lead_in.h"
 
+#include <set>
+
+#include "media/latest_tables.h"
+
 namespace mixcast {
 namespace {
 
@@ -9,6 +13,13 @@ constexpr std::size_t kMostCuts = 1024;
 
 // The others are tables or stuffing.
 bool may_be_track(int pid) { return pid >= 0x20 && pid < 0x1ffb; }
+
+void append(std::vector<Cut>& cuts, Instant born, const TsPacket& packet) {
+  if (cuts.empty() || cuts.back().size == kMaxSegmentBytes || born - cuts.back().born > 100ms)
+    cuts.push_back({born, cuts.empty()});
+  cuts.back().media.insert(cuts.back().media.end(), packet.bytes().begin(), packet.bytes().end());
+  cuts.back().size += kTsPacketBytes;
+}
 
 }  // namespace
 
@@ -22,20 +33,45 @@ void LeadIn::add(Instant born, ByteView packets) {
     }
     if (packet.pid() == reader_.video_pid()) loss_.pictures += static_cast<int>(reading.begun.size());
     const bool is_unlisted = reading.track == nullptr && !reading.is_table && may_be_track(packet.pid());
-    is_early_sound_ &= packet.payload().empty() || !(is_unlisted || reading.is_video);
+    needs_editing_ |= !packet.payload().empty() && (is_unlisted || reading.is_video);
+    if (!has_given_up_ && (packet.payload().empty() || !reading.is_video)) append(cuts_, born, packet);
   }
-  if (cuts_.empty() || cuts_.back().size + packets.size() > kMaxSegmentBytes ||
-      born - cuts_.back().born > 100ms)
-    cuts_.push_back({born, cuts_.empty()});
-  cuts_.back().media.insert(cuts_.back().media.end(), packets.begin(), packets.end());
-  cuts_.back().size += packets.size();
-  is_early_sound_ &= cuts_.size() <= kMostCuts && born - cuts_.front().born <= kLongestHeadStart;
-  if (!is_early_sound_) cuts_.clear();
+  if (cuts_.size() > kMostCuts || (!cuts_.empty() && born - cuts_.front().born > kLongestHeadStart) ||
+      (needs_editing_ && !may_edit_))
+    give_up();
+}
+
+void LeadIn::give_up() {
+  has_given_up_ = true;
+  cuts_.clear();
+}
+
+// It then has the first tables that came, and what they list besides video, each from the start of a unit.
+void LeadIn::end(ByteView tables) {
+  if (!needs_editing_ || cuts_.empty()) return;
+  LatestTables first;
+  for (const Cut& cut : cuts_) {
+    if (!first.tables().complete()) first.observe(cut.media);
+  }
+  if (!first.tables().complete()) first.observe(tables);
+  if (!first.tables().complete()) return give_up();
+  std::vector<Cut> edited;
+  for (const Bytes lacked = first.lacked_by({}); const TsPacket packet : ts_packets(lacked))
+    append(edited, cuts_.front().born, packet);
+  for (std::set<int> begun; const Cut& cut : cuts_) {
+    for (const TsPacket packet : ts_packets(cut.media)) {
+      const ElementaryStream* track = first.tables().find(packet.pid());
+      if (track != nullptr && track->kind() != ElementaryStream::Kind::kVideo && packet.starts_unit())
+        begun.insert(packet.pid());
+      if (begun.contains(packet.pid())) append(edited, cut.born, packet);
+    }
+  }
+  cuts_ = std::move(edited);
 }
 
 std::vector<Cut> LeadIn::take_early_sound() {
   if (loss_.sound <= kPriming) cuts_.clear();
-  if (!cuts_.empty()) loss_ = {};
+  if (!cuts_.empty()) loss_.sound = 0s;
   return std::exchange(cuts_, {});
 }
 

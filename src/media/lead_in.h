@@ -5,9 +5,8 @@
 
 namespace mixcast {
 
-// What an input sends before its first keyframe, with which the published stream must begin. If the encoder
-// has begun with its sound, that is kept for the recording. Of a stream that was joined in its middle, it is
-// only counted.
+// What an input sends before its first keyframe, with which the published stream must begin. Its sound is
+// kept for the recording. Its pictures cannot be decoded, and are only counted.
 class LeadIn {
  public:
   static constexpr Duration kPriming = 50ms;  // The silence with which an encoder of AAC begins.
@@ -17,17 +16,25 @@ class LeadIn {
     int pictures = 0;
   };
 
+  // Without this the input is recorded byte for byte, so its sound is kept only if nothing must be cut out.
+  void allow_editing() { may_edit_ = true; }
   void add(Instant born, ByteView packets);
-  // At the keyframe. The first cut is marked as a place to begin, and they no longer count as a loss.
+  // At the keyframe, with the tables that lead it.
+  void end(ByteView tables);
+  // The first cut is marked as a place to begin, and they no longer count as a loss.
   [[nodiscard]] std::vector<Cut> take_early_sound();
   [[nodiscard]] const Loss& loss() const { return loss_; }
 
  private:
+  void give_up();
+
   StreamReader reader_;
   std::optional<int> measured_pid_;
   Loss loss_;
   std::vector<Cut> cuts_;
-  bool is_early_sound_ = true;
+  bool may_edit_ = false;
+  bool needs_editing_ = false;
+  bool has_given_up_ = false;
 };
 
 }  // namespace mixcast

@@ -107,7 +107,23 @@ TEST_F(Cutting, WhatComesBeforeTheFirstKeyframeIsCounted) {
   EXPECT_EQ(all, keyframe(5));
   EXPECT_EQ(cutter.left_out().sound, 20 * 128ms);
   EXPECT_EQ(cutter.left_out().pictures, 1);
-  known_issue([&] { EXPECT_EQ(cutter.left_out().sound, 0s); });
+}
+
+TEST_F(Cutting, TheSoundOfAnEncoderThatIsJoinedMidwayIsKept) {
+  cutter.begin_stream();
+  const Bytes first = timed_sound(0);
+  write(join(
+      {packet(kSoundPid), {first.end() - kTsPacketBytes, first.end()}, frame(1)}));  // Before any tables.
+  for (int i = 1; i < 20; ++i) write(join({timed_sound(i), frame(1, false, i * 128ms)}), 1ms);
+  write(keyframe(5));
+
+  EXPECT_EQ(all, keyframe(5));
+  Bytes kept;
+  for (const Cut& cut : cutter.take_early_sound()) kept = join({kept, cut.media});
+  const std::vector<AccessUnit> units = read_units(kept);
+  EXPECT_EQ(units.size(), 20);
+  EXPECT_EQ(std::ranges::count(units, kSoundPid, &AccessUnit::pid), 20);
+  EXPECT_EQ(cutter.left_out().sound, 0s);
 }
 
 TEST_F(Cutting, AKeyframeTakesItsTablesFromTheEndOfTheWriteBefore) {

@@ -1,7 +1,7 @@
 // Input that a server has received, but not published, is in the recording.
 import assert from "node:assert/strict";
 import { createSocket } from "node:dgram";
-import { existsSync, readdirSync, readFileSync } from "node:fs";
+import { existsSync, readdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
@@ -123,6 +123,19 @@ async function soundBeforeThePicture(show) {
   await assertHasClip(show, "site/r0/live.m3u8");
 }
 
+async function joinedMidway(show) {
+  await show.makeClip("whole.ts", 4, 60, "-b:v 100k -pes_payload_size 0");
+  const whole = readFileSync(join(show.folder, "whole.ts"));
+  writeFileSync(join(show.folder, "clip.ts"), whole.subarray(188 * Math.floor(whole.length / 188 / 6)));
+  const origin = await show.broadcast("--input", `udp://${show.origin}:9000`, "--no-port-mapping");
+  await sendByUdp(show, readFileSync(join(show.folder, "clip.ts")));
+  await show.endEvent();
+  await succeeds(origin);
+  await exported(show, "--out all.mkv");
+  assert.deepEqual(await framesOf(show, "all.mkv", "v:0"), (await framesOf(show, "whole.ts", "v:0")).slice(60));
+  assert.deepEqual(await framesOf(show, "all.mkv", "a:0"), await framesOf(show, "clip.ts", "a:0"));
+}
+
 test("received input", { concurrency: 3 }, (t) =>
   Promise.all([
     t.test("what waits for the transcoder outlives a crash", () => Show.of(crashWhileTranscoding)),
@@ -130,5 +143,6 @@ test("received input", { concurrency: 3 }, (t) =>
     t.test("what waits for the transcoder outlives a crash of mixcast-ingest", () => Show.of(whileHeldUp(["--transcode", "80:100"], inputCrashesJustBeforeTheEnd))),
     t.test("a backlog outlives a stop", () => Show.of(stopWithABacklog)),
     t.test("the log that a crash of the last release left is adopted", () => Show.of(releasedLog)),
+    t.test("the sound of a stream that is joined midway is recorded", () => Show.of(joinedMidway)),
     t.test("sound from before the first picture is recorded", () => Show.of(soundBeforeThePicture)),
   ]));
