@@ -81,7 +81,8 @@ TEST_P(ReleasedArchive, KeepsItsEventsWhenAnotherIsAdded) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Commit, ReleasedArchive,
-                         ::testing::Values("c39010f", "d3df8346", "4699904", "014d2145", "34a37e05"),
+                         ::testing::Values("c39010f", "d3df8346", "4699904", "014d2145", "34a37e05",
+                                           "2f768ab7"),
                          [](const auto& each) { return each.param; });
 
 }  // namespace
