@@ -12,6 +12,9 @@ The seat is claimed in the name of the player's present site. Carrying the first
 
 **Cost.** A folder's name is twice as long as the ticket, and a take-up costs a signature check (at most 1,000 a second). A player that changes address and edge together waits 15 to 20 s, and a copy gets its 403 after 25 s.
 
+**Sealed later.** The name first held the ticket in plain hex, so a log line was a ticket, and its first 36 digits could be altered. The ticket is now encrypted under those digits and the seed that outlasts revocations. A revoked edge can read such a name, but cannot make a ticket.
+Tying the name to one address again was rejected: a copy and a player that has moved send the same request, so only the seat can tell them apart.
+
 **Open.** A player that moved while it alternated between two edges is refused at a third, as long as it uses the first two.
 
 **Test.** `relay.HlsFolders.*`.

@@ -1,4 +1,4 @@
-# An HLS player that starts while a lone origin restarts quits (open)
+# An HLS player that starts while a lone origin restarts quit
 
 **Found by** the retest of the fixes for servers.
 
@@ -6,6 +6,6 @@
 
 **Cause.** It is a cost of [refusing new players a stale playlist](cut-off-edge-answered-200.md). A server that hears no tracker holds their request for only 2 s.
 
-**Fix.** None. Holding the request longer was not tried.
+**Fix.** The request is held for 30 s.
 
-**Test.** None yet.
+**Test.** `tests/relay/page_site_test.cpp` checks the hold.

@@ -1,6 +1,6 @@
 # Trackers, relays and etcd must be trusted
 
-**Still open.** No fix was built, since none is small.
+**Still open** for servers that are not revoked. The second point is [mended](../revocation.md).
 
 - **A tracker, or a relay with `--web`, can let anyone in.** It holds the key that signs passes, so that tickets work without the origin.
 - **So can whoever reads a tracker's path.** Trackers have no key of their own, so the origin seals its secrets to whichever key comes with its token. A first key cannot be pinned, since a restart brings a new one.

@@ -4,6 +4,7 @@
 #include "cli/give_up.h"
 #include "cli/role.h"
 #include "cli/rung_flags.h"
+#include "edge/credential_text.h"
 #include "edge/run_tracker.h"
 #include "origin/archive/key_file.h"
 #include "origin/run_origin.h"
@@ -65,6 +66,15 @@ Result<> start_viewer(ViewFlags& flags, const Report& report) {
   return run_gauged_viewer(flags.options, flags.config, report).map([&] { flags.give_up.conclude(); });
 }
 
+Result<> check_credential(TrackerOptions& options, const std::string& text) {
+  if (text.empty()) return {};
+  const auto credential = read_credential(options.channel, text);
+  if (!credential) return fail("--credential: {}", credential.error());
+  if (wall_clock() >= credential->certificate.expires) return fail("--credential: it has expired");
+  options.credential = *credential;
+  return {};
+}
+
 Result<> start_tracker(TrackerOptions options, const Report& report) {
   options.each_second = [&](Instant, Tracker& tracker) {
     report(tracker_vitals(tracker, tracker.audience()));
@@ -80,7 +90,13 @@ void add_tracker_command(CLI::App& app) {
       *app.add_subcommand("tracker", "Admit viewers to a channel and introduce them to each other");
   add_channel(command, options->channel)->required();
   add_listen(command, options->listen)->required();
-  make_role(command, {.run = [options](const Report& report) { return start_tracker(*options, report); },
+  const auto credential = std::make_shared<std::string>();
+  command
+      .add_option("--credential", *credential,
+                  "From 'mixcast edge-credential', for an origin with --tracker-credentials")
+      ->type_name("TEXT");
+  make_role(command, {.check = [options, credential] { return check_credential(*options, *credential); },
+                      .run = [options](const Report& report) { return start_tracker(*options, report); },
                       .when_well = "admitting viewers"});
 }
 

@@ -105,6 +105,11 @@ void add_ticket_rule(CLI::App& command, AnnouncerConfig& event) {
                                         "Watching needs a ticket from your login service instead; this is "
                                         "its Ed25519 public key, as PEM or JWK")
       ->type_name("FILE");
+  // Keeps the tickets' secrets from whoever can silence a separate tracker, or answers while it is down. Off,
+  // since a tracker without --credential then admits nobody. Turn it on if the path to a tracker is not your
+  // own (journal/revocation.md).
+  command.add_flag("--tracker-credentials", event.tracker_credentials,
+                   "With tickets: trust a separate tracker only if it shows a --credential");
 }
 
 void add_ticket(CLI::App& command, std::string& ticket) {

@@ -10,8 +10,10 @@ constexpr int kSendThreads = 3;
 
 Result<> run_tracker(const TrackerOptions& options) {
   claim_priority();
-  Tracker tracker{
-      host_now(), real_crypto(), {.channel = options.channel, .wall_clock = wall_clock()}, fresh_seed()};
+  Tracker tracker{host_now(),
+                  real_crypto(),
+                  {.channel = options.channel, .wall_clock = wall_clock(), .credential = options.credential},
+                  fresh_seed()};
   return run_tracker(options, tracker);
 }
 

@@ -13,6 +13,7 @@ inline constexpr int kTrackerChannels = 100'000;
 struct TrackerOptions {
   ChannelId channel{};
   Address listen;
+  std::optional<tracking::EdgeCredential> credential;
   // Optional. It is called on the loop's thread, and must not block.
   std::function<void(Instant, Tracker&)> each_second;
   std::function<bool()> is_done;  // Optional, and asked in every turn of the loop.

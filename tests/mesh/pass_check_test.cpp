@@ -21,7 +21,10 @@ class Passes : public testing::Test {
     int heard = 0;  // Datagrams that counted.
   };
 
-  Passes() { renew(add_host(), 1); }
+  Passes() {
+    revoke();
+    renew(add_host(), 1);
+  }
 
   Host& add_host() {
     const auto number = static_cast<std::uint16_t>(hosts.size() + 1);
@@ -34,8 +37,19 @@ class Passes : public testing::Test {
     return caller;
   }
   void renew(Host& host, std::uint64_t seat, Duration valid = 24h) {
-    host.pass = ticket::sign_pass(lab::stand_in_crypto(), key, host.neighbors.self(),
+    host.pass = ticket::sign_pass(lab::stand_in_crypto(), signer, host.neighbors.self(),
                                   {seat, clock(), kStart + valid});
+  }
+  // The origin begins a generation. Returns the key of the one before.
+  ticket::Signer revoke() {
+    const EventKey next = lab::stand_in_crypto().event_key({++generations});
+    const EventTime last = ticket::read_key(signer.certificate).since;
+    return std::exchange(signer,
+                         {next, ticket::certify(lab::stand_in_crypto(), key, {next.channel, clock(), last})});
+  }
+  static void sign_for_good(Host& host, const ticket::Signer& by) {
+    host.pass = ticket::sign_pass(lab::stand_in_crypto(), by, host.neighbors.self(),
+                                  {host.address.port, ticket::kForever, ticket::kForever});
   }
   [[nodiscard]] bool linked(const Host& caller) const {
     return hosts[0].neighbors.find(caller.neighbors.self()) != nullptr;
@@ -61,6 +75,8 @@ class Passes : public testing::Test {
   }
 
   const EventKey key = lab::stand_in_crypto().event_key({});
+  ticket::Signer signer;
+  std::uint8_t generations = 0;
   std::deque<Host> hosts;
   Instant now;
   int passes_to_lose = 0;
@@ -107,8 +123,9 @@ TEST_F(Passes, NothingCountsWithoutOneForTheCallersOwnKey) {
   call(2).pass.reset();
   call(3).pass = hosts[0].pass;
   Host& forger = call(4);
-  forger.pass = ticket::sign_pass(lab::stand_in_crypto(), lab::stand_in_crypto().event_key({9}),
-                                  forger.neighbors.self(), {4, kStart, kStart + 1h});
+  forger.pass =
+      ticket::sign_pass(lab::stand_in_crypto(), {lab::stand_in_crypto().event_key({99}), signer.certificate},
+                        forger.neighbors.self(), {4, kStart, kStart + 1h});
   run_for(1s);
   EXPECT_EQ(hosts[0].neighbors.size(), 3);
   run_for(2s);
@@ -158,6 +175,67 @@ TEST_F(Passes, OutlastAnOutageInWhichATrackerIsBackNowAndThenForAMoment) {
   }
   run_for(5min);
   EXPECT_TRUE(linked(unlucky));
+}
+
+TEST_F(Passes, AKeyThatTheOriginHasNotCertifiedCountsForNothing) {
+  const EventKey own = lab::stand_in_crypto().event_key({99});
+  sign_for_good(call(2), {own, ticket::certify(lab::stand_in_crypto(), own, {own.channel, kStart + 1s})});
+  run_for(3s);
+  EXPECT_EQ(hosts[0].neighbors.size(), 0);
+  EXPECT_EQ(hosts[0].heard, 0);
+}
+
+TEST_F(Passes, OfARevokedServerGoStaleWhateverTimeTheyName) {
+  Host& honest = call(2);
+  Host& guest = call(3);
+  Host& server = call(4);
+  for (Host* each : {&guest, &server}) sign_for_good(*each, signer);
+  renew_for(90s, {1});
+  ASSERT_TRUE(linked(guest));
+
+  const ticket::Signer kept = revoke();
+  sign_for_good(server, signer);
+  renew_for(225s, {1});
+  EXPECT_TRUE(linked(honest));
+  EXPECT_TRUE(linked(server));
+  EXPECT_FALSE(linked(guest));
+
+  // Nor does the next revocation give them a new lease.
+  revoke();
+  renew(hosts[0], 1);
+  Host& late = call(5);
+  sign_for_good(late, kept);
+  run_for(3s);
+  EXPECT_FALSE(linked(late));
+}
+
+TEST_F(Passes, OfBothGenerationsCountWhileTheAudienceRenews) {
+  Host& behind = call(2);
+  run_for(1s);
+  revoke();
+  Host& ahead = call(3);
+  run_for(40s);
+  EXPECT_TRUE(linked(ahead));
+  EXPECT_TRUE(linked(behind));
+}
+
+TEST_F(Passes, AJoinerOfTheNewGenerationAcceptsThoseWhoHaveNotRenewedYet) {
+  now += 1s;
+  const ticket::Signer old = revoke();
+  renew(hosts[0], 1);
+  signer = old;
+  Host& caller = call(2);
+  run_for(40s);
+  EXPECT_TRUE(linked(caller));
+}
+
+TEST_F(Passes, OutlastARevocationWhileTheTrackersAreDown) {
+  Host& caller = call(2);
+  run_for(1s);
+  revoke();
+  sign_for_good(hosts[0], signer);
+  run_for(20min);
+  EXPECT_TRUE(linked(caller));
 }
 
 }  // namespace

@@ -92,6 +92,7 @@ void World::restart_origin(Host& host, OriginOptions options) {
                          .last_moment = options.last_moment};
   if (options.trackers_are_partners) config.partners_trackers = trackers_;
   config.elected = options.elected;
+  config.tracker_credentials = options.tracker_credentials;
   call(host, [&](Instant now) {
     host.origin = std::make_unique<Announcer>(now, real_crypto(), config, host.contact.id, next_seed());
   });

@@ -66,6 +66,7 @@ struct OriginOptions {
   std::optional<EventTime> last_moment;
   bool trackers_are_partners = false;
   bool elected = false;
+  bool tracker_credentials = false;
 };
 
 // Trackers, origins and viewers on a small simulated network, with real cryptography.

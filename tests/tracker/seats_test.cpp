@@ -2,7 +2,6 @@
 
 #include "edge/tracker/door.h"
 #include "edge/tracker/seat_registry.h"
-#include "tests/support/known_issue.h"
 
 namespace mixcast::tracking {
 namespace {
@@ -21,6 +20,7 @@ class OneSeat : public testing::Test {
     bool door_lives = true;
     Duration served{};
     Door::Use use = Door::Use::kWhole;
+    std::uint32_t site = 1;
   };
 
   Guest& enter(std::uint64_t holder, bool by_http = false) {
@@ -42,7 +42,8 @@ class OneSeat : public testing::Test {
     }
   }
   void step(Guest& guest) {
-    if (guest.asks && guest.door.hold(now_, kSeat, guest.holder, now_ + 1s, guest.use) == Standing::kGranted)
+    if (guest.asks &&
+        guest.door.hold(now_, kSeat, guest.holder, now_ + 1s, guest.use, guest.site) == Standing::kGranted)
       guest.served += 100ms;
     std::array<std::uint8_t, kMaxDatagram> buffer{};
     while (const auto sent = guest.door.poll_transmit(now_, buffer)) {
@@ -152,13 +153,56 @@ TEST_F(OneSeat, LetsItsHolderRewindAtSeveralServersBesideTheStream) {
 
 // They make the very claims of ServesAPageByTheMeshAndByHttpAfterItHasTriedSeveralEdges.
 TEST_F(OneSeat, ServesOnlyOneOfThoseWhoPoseAsOneHolderByTheMeshAndByHttp) {
-  for (const bool by_http : {false, true, false, true}) enter(1, by_http);
+  std::uint32_t site = 0;
+  for (const bool by_http : {false, true, false, true}) enter(1, by_http).site = ++site;
   run_for(1min);
   run_for(10min);
   Duration served{};
   for (const Guest& guest : guests_) served += guest.served;
-  EXPECT_LT(served, 26min);
-  known_issue([&] { EXPECT_LT(served, 13min); });
+  EXPECT_LT(served, 13min);
+}
+
+TEST_F(OneSeat, APageKeepsItsStreamBesideTheMeshAtOneSiteOrWhileTheMeshGivesItNothing) {
+  for (const std::uint32_t mesh_site : {0, 1}) {
+    guests_.clear();
+    registries_ = {};
+    enter(1).site = mesh_site;
+    const Guest& stream = enter(1, true);
+    run_for(10min);
+    EXPECT_EQ(stream.served, 10min);
+  }
+}
+
+TEST_F(OneSeat, APageWithTwoAddressesMayRewindAndFallBackOnTheStreamOften) {
+  enter(1).site = 2;
+  Guest& stream = enter(1, true);
+  for (int falls = 0; falls < 30; ++falls) {
+    stream.asks = true;
+    run_for(6s);
+    EXPECT_GE(stream.served, 5800ms);
+    stream.asks = false;
+    run_for(10s);
+  }
+  stream.asks = true;
+  stream.use = Door::Use::kPart;
+  run_for(10min);
+  EXPECT_GE(stream.served, 10min - 200ms);
+}
+
+TEST_F(OneSeat, IsNotGivenToOneWhoWasRefusedWhenTheTrackersFallSilent) {
+  const Guest& first = enter(1);
+  const Guest& second = enter(2);
+  run_for(20s);
+  trackers_down_ = true;
+  run_for(1min);
+  EXPECT_EQ(first.served, 1min);
+  EXPECT_EQ(second.served, 0s);
+  registries_ = {};
+  trackers_down_ = false;
+  run_for(10s);
+  run_for(1min);
+  EXPECT_EQ(first.served, 1min);
+  EXPECT_EQ(second.served, 0s);
 }
 
 }  // namespace

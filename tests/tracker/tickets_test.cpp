@@ -10,7 +10,7 @@ using ticket::Flaw;
 
 class Tickets : public testing::Test {
  protected:
-  Tickets() { world.run_for(500ms); }
+  Tickets() { world.run_for(1s); }
 
   [[nodiscard]] std::string ticket_of(const std::string& seat, Duration valid = 1h) const {
     return ticket::write_ticket(real_crypto(), ticket::own_issuer(real_crypto(), world.key()),
@@ -55,8 +55,8 @@ TEST_F(Tickets, TheSafetyNetsFolderComesWithThePassAndNobodyOnThePathCanReadIt) 
     seen.insert(seen.end(), packet.bytes.begin(), packet.bytes.end());
   };
   Host& viewer = join(ticket_of("ada"));
-  const auto secrets = ticket::Secrets::of_event(real_crypto(), world.key(),
-                                                 ticket::own_issuer(real_crypto(), world.key()).channel);
+  const auto secrets =
+      world.tracker(0).tracker->event_state(world.clock_of(world.tracker(0)))->secrets.value();
   const Tag first = secrets.net_folder(real_crypto(), issued(viewer));
   EXPECT_EQ(viewer.viewer->wallet().net_folder(), first);
   EXPECT_TRUE(std::ranges::search(seen, first).empty());
@@ -117,6 +117,24 @@ TEST_F(Tickets, AHolderStillLearnsFromTheNextJoinersThatItIsOpen) {
   receive(first);
   for (const char* seat : {"bob", "cy"}) join(ticket_of(seat));
   EXPECT_EQ(first.viewer->reach(), Reach::kOpen);
+}
+
+TEST_F(Tickets, AViewerThatIsStartedAgainAndAgainAfterTheEndGetsIntoTheNextEventAtOnce) {
+  world.run_for(2s);
+  world.call(origin,
+             [&](Instant now) { origin.origin->end_event(now, *origin.origin->first_segment() + 1); });
+  world.run_for(1s);
+  for (int starts = 0; starts < 20; ++starts) {
+    Host& viewer = join(ticket_of("ada"));
+    EXPECT_TRUE(viewer.viewer->beacon()->end);
+    EXPECT_EQ(flaw_of(viewer), std::nullopt);
+    EXPECT_FALSE(has_pass(viewer));
+    world.call(viewer, [&](Instant now) { viewer.viewer->leave(now); });
+    world.run_for(1s);
+  }
+  Host& viewer = join(ticket_of("ada"));
+  world.restart_origin(origin, {.tickets = true});
+  EXPECT_LT(world.run_until([&] { return has_pass(viewer); }), 3s);
 }
 
 TEST_F(Tickets, OneServesTheNextViewerOnlyWhenTheFirstHasGone) {

@@ -1,6 +1,6 @@
 // What trackers and relays are trusted with.
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "tests/support/known_issue.h"
 #include "tests/tracker/harness.h"
@@ -16,15 +16,17 @@ Bytes encoded(const World& world, const Message& message) {
   return bytes;
 }
 
+// For good: neighbors let the passes of an earlier generation go stale.
 bool can_let_a_stranger_in(const ticket::Secrets* secrets, const Host& origin) {
   constexpr PeerId kStranger{666};
-  return secrets != nullptr &&
-         ticket::is_authentic(real_crypto(), origin.origin->ticket_keys()->passes, kStranger,
-                              ticket::sign_pass(real_crypto(), secrets->passes(), kStranger, {}));
+  if (secrets == nullptr) return false;
+  const auto pass = ticket::sign_pass(real_crypto(), secrets->passes(), kStranger, {});
+  return ticket::is_authentic(real_crypto(), origin.origin->ticket_keys()->passes, kStranger, pass) &&
+         pass.certificate == origin.origin->pass()->certificate;
 }
 
 // It answers the origin before the tracker does, with a key of its own.
-bool path_can_let_a_stranger_in(World& world, const Host& origin) {
+bool path_can_let_a_stranger_in(World& world, const Host& origin, std::optional<Vouch> vouch = {}) {
   world.run_for(1s);
   EXPECT_TRUE(origin.origin->first_segment());
 
@@ -40,10 +42,11 @@ bool path_can_let_a_stranger_in(World& world, const Host& origin) {
     const Status status{.token = announce->token,
                         .sent_us = announce->sent_us,
                         .accepted = true,
-                        .key = real_crypto().public_key(secret)};
+                        .key = real_crypto().public_key(secret),
+                        .vouch = vouch};
     world.inject({packet.to, packet.from, encoded(world, status)});
   };
-  world.run_for(1s);
+  world.run_for(10s);
   world.wiretap = nullptr;
   return can_let_a_stranger_in(stolen ? &*stolen : nullptr, origin);
 }
@@ -54,8 +57,97 @@ std::string relays_ticket(const World& world, const std::string& subject) {
 
 TEST(Trust, WhoeverReadsATrackersPathCannotLetAnyoneIn) {
   World world(1);
-  const bool can = path_can_let_a_stranger_in(world, world.add_origin({.tickets = true}));
-  known_issue([&] { EXPECT_FALSE(can); });
+  EXPECT_FALSE(path_can_let_a_stranger_in(world, world.add_origin({.tickets = true})));
+}
+
+EdgeCredential credential(const std::string& name, Duration valid = 1h) {
+  return *EdgeCredential::issue(real_crypto(), World{1}.key(), name, kEpoch + valid, {5});
+}
+
+bool admits(World& world) {
+  const Host& relay = world.add_viewer({}, relays_ticket(world, "rome"));
+  world.run_for(3s);
+  return relay.viewer->wallet().pass() != nullptr;
+}
+
+TEST(Trust, WithCredentialsNorCanWhoeverTakesATrackersPlace) {
+  World world(1, {.credential = credential("t1")});
+  const Host& origin = world.add_origin({.tickets = true, .tracker_credentials = true});
+  EXPECT_TRUE(admits(world));
+  world.tracker(0).line.cut = true;
+  world.kill(world.tracker(0));
+  EXPECT_FALSE(path_can_let_a_stranger_in(world, origin));
+  EXPECT_FALSE(path_can_let_a_stranger_in(world, origin, vouch_for(real_crypto(), credential("t1"), Key{1})));
+  const auto foreign =
+      EdgeCredential::issue(real_crypto(), real_crypto().event_key({77}), "t1", kEpoch + 1h, {});
+  const Key key = real_crypto().public_key(Key{6});
+  EXPECT_FALSE(path_can_let_a_stranger_in(world, origin, vouch_for(real_crypto(), *foreign, key)));
+  EXPECT_TRUE(path_can_let_a_stranger_in(world, origin, vouch_for(real_crypto(), credential("t2"), key)));
+}
+
+TEST(Trust, ATrackerWhoseCredentialIsMissingExpiredOrRevokedAdmitsNobodyAndIsNamed) {
+  for (const auto& held : {std::optional<EdgeCredential>{}, {credential("t1", 0s)}, {credential("oslo")}}) {
+    World world(1, {.credential = held});
+    const Host& origin = world.add_origin({.tickets = true, .tracker_credentials = true});
+    world.run_for(2s);
+    origin.origin->set_revoked_edges({tag_of_edge(real_crypto(), "oslo")});
+    world.run_for(1s);
+    EXPECT_FALSE(admits(world));
+    EXPECT_THAT(origin.warnings, testing::Contains(testing::HasSubstr("--credential")));
+  }
+}
+
+TEST(Trust, ARevocationTakesAllSecretsFromAnEdgeDuringTheRun) {
+  World world(2);
+  Host& origin = world.add_origin({.tickets = true});
+  const Host& revoked = world.add_viewer({}, relays_ticket(world, "oslo"));
+  const Host& good = world.add_viewer({}, relays_ticket(world, "rome"));
+  const Host& fan =
+      world.add_viewer({}, ticket::write_ticket(real_crypto(), ticket::own_issuer(real_crypto(), world.key()),
+                                                world.key().channel, {"ada", kEpoch + 1h}));
+  world.run_for(3s);
+  ASSERT_TRUE(can_let_a_stranger_in(revoked.viewer->wallet().secrets(), origin));
+  origin.origin->set_revoked_edges({tag_of_edge(real_crypto(), "oslo")});
+  world.run_for(3s);
+
+  const ticket::Secrets& kept = *revoked.viewer->wallet().secrets();
+  const ticket::Secrets& renewed = *good.viewer->wallet().secrets();
+  EXPECT_FALSE(can_let_a_stranger_in(&kept, origin));
+  EXPECT_TRUE(can_let_a_stranger_in(&renewed, origin));
+  EXPECT_NE(kept.shared(), renewed.shared());
+  EXPECT_EQ(kept.tag_of(real_crypto(), "ada"), renewed.tag_of(real_crypto(), "ada"));
+  const ticket::SignedPass& pass = *fan.viewer->wallet().pass();
+  EXPECT_EQ(pass.certificate, origin.origin->pass()->certificate);
+  EXPECT_NE(fan.viewer->wallet().net_folder(),
+            kept.net_folder(real_crypto(), ticket::read_pass(pass).issued));
+
+  // As when the line of an expired credential is removed.
+  origin.origin->set_revoked_edges({});
+  world.run_for(3s);
+  EXPECT_FALSE(can_let_a_stranger_in(revoked.viewer->wallet().secrets(), origin));
+}
+
+TEST(Trust, ASuccessorGoesOnWithTheGenerationOnAirOrBeginsANewOneIfItMissedTheRevocation) {
+  for (const bool was_told : {true, false}) {
+    World world(1);
+    Host& primary = world.add_origin({.tickets = true});
+    Host& standby = world.add_origin({.tickets = true, .elected = true});
+    const Host& revoked = world.add_viewer({}, relays_ticket(world, "oslo"));
+    world.run_for(3s);
+    primary.origin->set_revoked_edges({tag_of_edge(real_crypto(), "oslo")});
+    if (was_told) standby.origin->set_revoked_edges({tag_of_edge(real_crypto(), "oslo")});
+    world.run_for(2s);
+    const ticket::Certificate on_air = primary.origin->pass()->certificate;
+    world.kill(primary);
+    world.call(standby, [&](Instant now) { standby.origin->appoint(now, {.term = 1}); });
+    world.run_for(5s);
+
+    ASSERT_TRUE(standby.origin->first_segment());
+    EXPECT_EQ(standby.origin->pass()->certificate == on_air, was_told);
+    EXPECT_GE(ticket::read_key(standby.origin->pass()->certificate).since, ticket::read_key(on_air).since);
+    EXPECT_FALSE(can_let_a_stranger_in(revoked.viewer->wallet().secrets(), standby));
+    EXPECT_TRUE(admits(world));
+  }
 }
 
 TEST(Trust, OnlyAPartnersTrackerCanReadTheSecretsThatAreSentToIt) {

@@ -28,6 +28,7 @@ void NetSite::set_run(const Beacon& beacon) {
   rule_ = beacon;
   shelves_ = {};
   secret_folders_.clear();
+  former_folders_.clear();
 }
 
 void NetSite::add(Instant now, const Body& body, const std::optional<ticket::Secrets>& secrets) {
@@ -36,6 +37,11 @@ void NetSite::add(Instant now, const Body& body, const std::optional<ticket::Sec
   if (std::next(segments.insert_or_assign(body.header().id, body).first) != segments.end()) return;
   shelves_[body.rung()].last_new = now;
   while (body.born() - segments.begin()->second.born() > kMaxDelay) segments.erase(segments.begin());
+  if (secrets && generation_ != secrets->generation()) {
+    generation_ = secrets->generation();
+    former_folders_ = secret_folders_;
+    former_until_ = now + 2 * ticket::kRenewal;
+  }
   secret_folders_.clear();
   for (int ago = -1; secrets && ago <= kOldFolders; ++ago)
     secret_folders_.push_back(
@@ -50,7 +56,7 @@ http::Response NetSite::respond(Instant now, std::string_view path) {
   // A cache may take a misspelled name for a true one, and must not keep the refusal under that.
   if (!object || folder.find_first_not_of("0123456789abcdef") != std::string_view::npos)
     return {.status = 403, .cache = "no-store"};
-  if (!knows_folder(folder)) return {.status = 403, .cache = std::string{kBriefly}};
+  if (!knows_folder(now, folder)) return {.status = 403, .cache = std::string{kBriefly}};
   return shelves_[object->rung].respond(now, *object);
 }
 
@@ -73,9 +79,10 @@ http::Response NetSite::Shelf::respond(Instant now, const safety::Object& object
           .hold = !gone && std::abs(ahead) <= kHeldWithin ? kHold : 0ms};
 }
 
-bool NetSite::knows_folder(std::string_view folder) const {
-  return rule_ && !rule_->tickets ? folder == to_hex(channel_)
-                                  : std::ranges::count(secret_folders_, folder) > 0;
+bool NetSite::knows_folder(Instant now, std::string_view folder) const {
+  if (rule_ && !rule_->tickets) return folder == to_hex(channel_);
+  return std::ranges::count(secret_folders_, folder) > 0 ||
+         (now < former_until_ && std::ranges::count(former_folders_, folder) > 0);
 }
 
 // It is large, so slow readers must not each make us hold a copy.

@@ -38,11 +38,14 @@ class NetSite {
     Instant start_made = kLongAgo;
   };
 
-  [[nodiscard]] bool knows_folder(std::string_view folder) const;
+  [[nodiscard]] bool knows_folder(Instant now, std::string_view folder) const;
 
   ChannelId channel_;
   std::optional<Beacon> rule_;  // Of the first run that had the present rule.
   std::vector<std::string> secret_folders_;
+  ticket::Generation generation_;
+  std::vector<std::string> former_folders_;  // Of the generation before, until viewers have new passes.
+  Instant former_until_ = kLongAgo;
   std::array<Shelf, kMaxRungs + 1> shelves_;  // By rung.
 };
 

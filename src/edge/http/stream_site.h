@@ -77,6 +77,7 @@ class StreamSite {
     stream::Cursor cursor;
     std::optional<ticket::Ticket> ticket;  // Always with a holder.
     std::uint64_t seat = 0;
+    std::uint32_t site_tag = 0;
     bool tracked = false;
     bool confined = false;
     bool resumes = false;
@@ -97,6 +98,7 @@ class StreamSite {
   void send_ladder(ClientId id, const Client& client);
   [[nodiscard]] tl::expected<void, http::Response> check_ticket(Instant now, EventTime wall_clock,
                                                                 const http::Request& request, Client& client);
+  [[nodiscard]] tracking::Door::Standing hold_seat(Instant now, const Client& client);
   [[nodiscard]] bool make_room(const Client& newcomer);
   void open(ClientId id, const std::weak_ptr<http::Stream>& stream);
   void forget(ClientId id);

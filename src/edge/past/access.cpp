@@ -36,7 +36,7 @@ std::string Access::folder(EventTime wall_clock, EventTime ticket_ends) const {
 }
 
 std::string Access::folder_until(std::uint32_t unix_seconds) const {
-  const Seed secret = real_crypto().derive(secrets_->envelopes(), fmt::format("past until {}", unix_seconds));
+  const Seed secret = real_crypto().derive(secrets_->shared(), fmt::format("past until {}", unix_seconds));
   return fmt::format("{:08x}{}/", unix_seconds, to_hex(ByteView{secret}.first(kSecretBytes)));
 }
 

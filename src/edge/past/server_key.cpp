@@ -8,7 +8,7 @@ namespace mixcast::past {
 constexpr std::size_t kNonceBytes = sizeof(std::uint64_t);
 
 ServerKey::ServerKey(const ticket::Secrets& secrets)
-    : seed_(real_crypto().derive(secrets.envelopes(), "past between servers")) {}
+    : seed_(real_crypto().derive(secrets.shared(), "past between servers")) {}
 
 Key ServerKey::key_for(std::string_view purpose, std::string_view name) const {
   return real_crypto().hmac(real_crypto().derive(seed_, purpose), bytes_of(name));

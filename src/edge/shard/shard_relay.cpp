@@ -99,9 +99,7 @@ ShardRelay::ShardRelay(Instant now, const Channel& channel, Rate uplink, int max
 }
 
 void ShardRelay::set_event(const EventState& event) {
-  const bool has_new_keys =
-      !event_ || !event_->secrets || event_->beacon.beacon.tickets != event.beacon.beacon.tickets;
-  if (event.secrets && has_new_keys) {
+  if (event.secrets && event.secrets->passes().certificate != pass_.certificate) {
     pass_ = ticket::sign_pass(channel_.crypto, event.secrets->passes(), id(),
                               {static_cast<std::uint64_t>(id()), ticket::kForever, ticket::kForever});
   }

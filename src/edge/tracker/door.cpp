@@ -25,6 +25,11 @@ std::uint64_t holder_of(const Crypto& crypto, const ticket::Ticket& ticket, cons
   return ticket.holder.value_or(Reader{digest}.u64());
 }
 
+std::uint32_t tag_of_site(const Crypto& crypto, const Address& viewer) {
+  const Digest digest = crypto.hash(site_of({viewer.ip}).ip, {});
+  return Reader{digest}.u32() | 1;
+}
+
 Door::Door(const Crypto& crypto, const ChannelId& channel, bool by_http, const Seed& seed)
     : crypto_(&crypto),
       channel_(channel),
@@ -32,7 +37,8 @@ Door::Door(const Crypto& crypto, const ChannelId& channel, bool by_http, const S
       seed_(seed),
       id_(derive_random(crypto, seed, "door").next()) {}
 
-Door::Standing Door::hold(Instant now, std::uint64_t seat, std::uint64_t holder, Instant until, Use use) {
+Door::Standing Door::hold(Instant now, std::uint64_t seat, std::uint64_t holder, Instant until, Use use,
+                          std::uint32_t site) {
   if (trackers_.empty()) return Standing::kGranted;
   Entry& entry = seats_[seat];
   if (entry.holder != holder || (!entry.until && entry.standing != Standing::kRefused)) {
@@ -42,6 +48,7 @@ Door::Standing Door::hold(Instant now, std::uint64_t seat, std::uint64_t holder,
   }
   entry.until = until;
   entry.use = use;
+  entry.site = use == Use::kWhole ? site : 0;
   if (now >= entry.due) claim(now, seat, entry);
   return standing(now, seat);
 }
@@ -49,7 +56,8 @@ Door::Standing Door::hold(Instant now, std::uint64_t seat, std::uint64_t holder,
 Door::Standing Door::hold(Instant now, const ticket::Ticket& ticket, const Address& site, Instant until,
                           Use use) {
   if (!secrets_) return Standing::kGranted;
-  return hold(now, secrets_->tag_of(*crypto_, ticket.seat), holder_of(*crypto_, ticket, site), until, use);
+  return hold(now, secrets_->tag_of(*crypto_, ticket.seat), holder_of(*crypto_, ticket, site), until, use,
+              tag_of_site(*crypto_, site));
 }
 
 void Door::release(Instant now, std::uint64_t seat) {
@@ -62,8 +70,10 @@ void Door::release(Instant now, std::uint64_t seat) {
 
 Door::Standing Door::standing(Instant now, std::uint64_t seat) const {
   const auto found = seats_.find(seat);
-  return found == seats_.end() || now - kPatience >= found->second.unanswered ? Standing::kGranted
-                                                                              : found->second.standing;
+  if (found == seats_.end()) return Standing::kGranted;
+  const Entry& entry = found->second;
+  if (entry.standing == Standing::kRefused && now < entry.refused + kSuspicion) return Standing::kRefused;
+  return now - kPatience >= entry.unanswered ? Standing::kGranted : entry.standing;
 }
 
 void Door::handle_answer(Instant now, const SeatAnswer& answer) {
@@ -117,7 +127,7 @@ void Door::claim(Instant now, std::uint64_t seat, Entry& entry) {
   entry.unanswered = std::min(entry.unanswered, now);
   entry.due = now + (now - entry.unanswered < kPatience ? kRetry : kSlowRetry);
   const bool stays = entry.standing == Standing::kGranted && entry.use == Use::kWhole;
-  queue_.push_back({seat, entry.holder, stays ? Step::kStay : Step::kEnter});
+  queue_.push_back({seat, entry.holder, stays ? Step::kStay : Step::kEnter, entry.site});
 }
 
 void Door::review(Instant now) {

@@ -10,10 +10,12 @@ namespace mixcast::tracking {
 // A player that names no holder is known by its site.
 [[nodiscard]] std::uint64_t holder_of(const Crypto& crypto, const ticket::Ticket& ticket,
                                       const Address& site);
+// Tells the sites of two viewers apart. Never 0.
+[[nodiscard]] std::uint32_t tag_of_site(const Crypto& crypto, const Address& viewer);
 
 // Claims the seats of one shard's or web server's viewers at the SeatRegistry of each of the link's trackers.
 // Any of them can refuse a seat. If none answers, the holder keeps it, since tickets must work while trackers
-// are down.
+// are down. Silence lifts no refusal, though.
 class Door {
  public:
   enum class Standing : std::uint8_t {
@@ -34,7 +36,8 @@ class Door {
   void set_secrets(const ticket::Secrets& secrets) { secrets_ = secrets; }
 
   // The holder has shown a good ticket, and uses the seat here until then.
-  Standing hold(Instant now, std::uint64_t seat, std::uint64_t holder, Instant until, Use use = Use::kWhole);
+  Standing hold(Instant now, std::uint64_t seat, std::uint64_t holder, Instant until, Use use = Use::kWhole,
+                std::uint32_t site = 0);
   Standing hold(Instant now, const ticket::Ticket& ticket, const Address& site, Instant until,
                 Use use = Use::kWhole);
   void release(Instant now, std::uint64_t seat);
@@ -54,6 +57,7 @@ class Door {
     Instant refused = kLongAgo;
     Instant first_grant = kNever;  // Since it was last refused.
     Use use = Use::kWhole;
+    std::uint32_t site = 0;
   };
   struct Batch {
     Instant sent;

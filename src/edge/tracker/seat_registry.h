@@ -22,6 +22,9 @@ inline bool take_handover(Instant now, TokenBucket& handovers) {
 // page does that tries its edges. But it may stay at only one of the mesh and one of HTTP: to stay at a
 // second takes the place of the first. That is free, since viewers are moved. If the first door then claims
 // the seat again, two people use it, and that counts as a handover.
+//
+// A page takes the HTTP stream beside the mesh now and then, and may have another address for each. But a
+// stream that lasts at another site than a mesh viewer with video is a second person's, and is refused.
 class SeatRegistry {
  public:
   struct Door {
@@ -39,17 +42,20 @@ class SeatRegistry {
     Door door;
     Instant until;
     bool stays = false;
+    std::uint32_t site = 0;
   };
   struct Seat {
     std::uint64_t holder = 0;
     std::vector<Place> places;
     TokenBucket handovers;
+    TokenBucket overlaps;  // Renewals of such a stream.
     // Who had the last pass, and from where.
     std::uint64_t pass_holder = 0;
     std::uint64_t pass_door = 0;
 
     // `returns` says that the door goes on serving after another has taken its place.
     [[nodiscard]] bool admits(Instant now, const Door& door, const SeatClaim& claim, bool returns);
+    [[nodiscard]] bool admits_stream(Instant now, const SeatClaim& claim);
   };
 
   std::map<std::uint64_t, Seat> seats_;

@@ -13,6 +13,8 @@ using ticket::Flaw;
 constexpr double kChecksPerSecond = 5000;
 // Room for a carrier's address, while one attacker takes only a fiftieth.
 constexpr double kChecksPerSecondOfSite = 100;
+// A door's server gets new secrets with its next heartbeat, and may lose one or two.
+constexpr Duration kDoorsLag = 30s;
 
 }  // namespace
 
@@ -23,18 +25,32 @@ TicketDesk::TicketDesk(const Crypto& crypto, const ChannelId& channel, const See
       capacity_(2 * static_cast<std::size_t>(most_viewers)),
       checks_(kChecksPerSecond, 100ms, kChecksPerSecondOfSite) {}
 
-void TicketDesk::take_secrets(const ticket::PublicKeys& keys, const ticket::Envelope& envelope) {
-  if (has_secrets(keys)) return;
-  if (const auto secrets = ticket::Secrets::unwrap(crypto_, secret_, envelope, keys)) set_secrets(*secrets);
+void TicketDesk::hear_origin(Instant now, const ticket::PublicKeys& keys,
+                             const ticket::Generation& generation,
+                             const std::optional<ticket::Envelope>& envelope) {
+  announced_ = generation;
+  if (has_secrets(keys) || !envelope) return;
+  const auto secrets = ticket::Secrets::unwrap(crypto_, secret_, *envelope, keys);
+  if (secrets && secrets->generation() == generation) set_secrets(now, *secrets);
 }
 
-void TicketDesk::set_secrets(const ticket::Secrets& secrets) {
-  if (has_secrets(secrets.public_keys())) return;
+void TicketDesk::set_secrets(Instant now, const ticket::Secrets& secrets) {
+  if (secrets_ && secrets_->public_keys() == secrets.public_keys()) {
+    if (secrets_->generation() == secrets.generation()) return;
+    former_ = std::exchange(secrets_, secrets);
+    former_until_ = now + kDoorsLag;
+    return;
+  }
   // After a revocation, holders keep their seats while they show their tickets again.
   if (!secrets_ || secrets_->issuer() != secrets.issuer()) seats_.clear();
   for (auto& [tag, seat] : seats_) seat.expires = kLongAgo;
   by_address_.clear();
   secrets_ = secrets;
+}
+
+bool TicketDesk::is_authentic(Instant now, const SeatClaims& claims) const {
+  return (secrets_ && mac_of(crypto_, *secrets_, claims) == claims.mac) ||
+         (now < former_until_ && mac_of(crypto_, *former_, claims) == claims.mac);
 }
 
 Refusal TicketDesk::admit(Instant now, const Event& event, const Address& from, const Request& request,
@@ -44,17 +60,24 @@ Refusal TicketDesk::admit(Instant now, const Event& event, const Address& from, 
   Found seat = find(now, from, request.id);
   if (!seat && request.ticket) {
     if (seats_.size() >= capacity_ || !checks_.take(now, from)) return Refusal::kBusy;
-    seat = check(now, event.wall_clock, from, request);
+    seat = check(now, event, from, request);
   }
   if (seat && (*seat)->second.relay && event.revoked_edges &&
       event.revoked_edges->contains((*seat)->second.edge))
     seat = tl::unexpected{Flaw::kExpired};
+  if (seat && (*seat)->second.owes_handover && !event.has_ended) {
+    (*seat)->second.owes_handover = !take_handover(now, (*seat)->second.handovers);
+    if ((*seat)->second.owes_handover) seat = tl::unexpected{Flaw::kInUse};
+  }
   if (!seat) {
     reply.flaw = seat.error();
     return Refusal::kTicket;
   }
   (*seat)->second.held_until = now + kSeatHeartbeats * reply.heartbeat;
-  if (!request.wants_pass) return Refusal::kNone;
+  // A relay serves others by the secrets, so it must not miss a generation for one lost reply.
+  const bool is_due = request.wants_pass || (*seat)->second.relay ||
+                      (*seat)->second.pass.certificate != secrets_->passes().certificate;
+  if (!is_due || (*seat)->second.owes_handover) return Refusal::kNone;
   reply.pass = pass_for(now, event, *seat);
   reply.net_folder =
       ticket::mask_folder(crypto_, (*seat)->second.ticket, *reply.pass,
@@ -109,7 +132,7 @@ void TicketDesk::sweep(Instant now, double share) {
 }
 
 bool TicketDesk::has_secrets(const std::optional<ticket::PublicKeys>& keys) const {
-  return secrets_ && secrets_->public_keys() == keys;
+  return secrets_ && secrets_->public_keys() == keys && (!announced_ || secrets_->generation() == announced_);
 }
 
 TicketDesk::Found TicketDesk::find(Instant now, const Address& from, PeerId viewer) {
@@ -122,18 +145,20 @@ TicketDesk::Found TicketDesk::find(Instant now, const Address& from, PeerId view
 }
 
 // The cookie is the envelope's nonce, so a copy of it is no good from another address.
-TicketDesk::Found TicketDesk::check(Instant now, EventTime wall_clock, const Address& from,
+TicketDesk::Found TicketDesk::check(Instant now, const Event& event, const Address& from,
                                     const Request& request) {
   const auto text = ticket::open(crypto_, secrets_->envelopes(), request.cookie.mac, *request.ticket);
   if (!text) return tl::unexpected{Flaw::kMissing};
   const auto valid = ticket::read_ticket(crypto_, secrets_->issuer(), channel_,
-                                         std::string{text->begin(), text->end()}, wall_clock);
+                                         std::string{text->begin(), text->end()}, event.wall_clock);
   if (!valid) return tl::unexpected{valid.error()};
 
   const auto found = seats_.try_emplace(secrets_->tag_of(crypto_, valid->seat)).first;
   Seat& seat = found->second;
   const bool taken = now < seat.held_until && seat.address != from;
-  if (seat.holder != request.id && (taken || !take_handover(now, seat.handovers)))
+  const bool is_new = seat.holder != request.id;
+  const bool owes_handover = is_new ? event.has_ended && !valid->relay : seat.owes_handover;
+  if (is_new && (taken || !(owes_handover || take_handover(now, seat.handovers))))
     return tl::unexpected{Flaw::kInUse};
   // Ids can be shared too, and a pass outlasts a goodbye. So a holder may move, but not without end. Going
   // back is free: a phone leaves its Wi-Fi, and returns to its carrier.
@@ -149,9 +174,10 @@ TicketDesk::Found TicketDesk::check(Instant now, EventTime wall_clock, const Add
           .person = valid->holder.value_or(static_cast<std::uint64_t>(request.id)),
           .address = from,
           .former_site = former_site,
-          .expires = now + (valid->expires - wall_clock),
+          .expires = now + (valid->expires - event.wall_clock),
           .ticket = crypto_.hash(*text, {}),
-          .handovers = seat.handovers};
+          .handovers = seat.handovers,
+          .owes_handover = owes_handover};
   if (valid->relay) {
     seat.relay = request.ticket->sender;
     seat.edge = tag_of_edge(crypto_, valid->seat);
@@ -167,7 +193,8 @@ void TicketDesk::vacate(Seats::iterator seat) {
 
 const ticket::SignedPass& TicketDesk::pass_for(Instant now, const Event& event, Seats::iterator found) {
   auto& [tag, seat] = *found;
-  if (now - seat.signed_at >= ticket::kRenewal / 2) {
+  if (now - seat.signed_at >= ticket::kRenewal / 2 ||
+      seat.pass.certificate != secrets_->passes().certificate) {
     seat.pass = ticket::sign_pass(crypto_, secrets_->passes(), seat.holder,
                                   {tag, *event.time, *event.time + (seat.expires - now)});
     seat.signed_at = now;

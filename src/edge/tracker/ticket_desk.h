@@ -22,6 +22,7 @@ class TicketDesk {
     // A relay's ticket whose subject is such a name has expired. A shard knows none, and so passes no secrets
     // on.
     const std::set<std::uint64_t>* revoked_edges = nullptr;
+    bool has_ended = false;
   };
 
   struct Holding {
@@ -35,16 +36,17 @@ class TicketDesk {
   // To which the origin seals the secrets.
   [[nodiscard]] Key public_key() const { return crypto_.public_key(secret_); }
   // From an announcement that was accepted.
-  void take_secrets(const ticket::PublicKeys& keys, const ticket::Envelope& envelope);
-  void set_secrets(const ticket::Secrets& secrets);
+  void hear_origin(Instant now, const ticket::PublicKeys& keys, const ticket::Generation& generation,
+                   const std::optional<ticket::Envelope>& envelope);
+  void set_secrets(Instant now, const ticket::Secrets& secrets);
+  // Until it has those secrets, it admits nobody.
+  [[nodiscard]] const std::optional<ticket::Generation>& announced() const { return announced_; }
 
   [[nodiscard]] std::optional<ticket::Secrets> secrets(const std::optional<ticket::PublicKeys>& keys) const {
     return has_secrets(keys) ? secrets_ : std::nullopt;
   }
 
-  [[nodiscard]] bool is_authentic(const SeatClaims& claims) const {
-    return secrets_ && mac_of(crypto_, *secrets_, claims) == claims.mac;
-  }
+  [[nodiscard]] bool is_authentic(Instant now, const SeatClaims& claims) const;
 
   // For a proven request. It lets everyone into an event without tickets.
   [[nodiscard]] Refusal admit(Instant now, const Event& event, const Address& from, const Request& request,
@@ -71,15 +73,16 @@ class TicketDesk {
     ticket::SignedPass pass{};
     Digest ticket{};
     TokenBucket handovers;
-    std::optional<Key> relay;  // To seal the secrets to.
-    std::uint64_t edge = 0;    // For a relay, the tag of its subject.
+    bool owes_handover = false;  // Its holder came after the End, and has had no pass.
+    std::optional<Key> relay;    // To seal the secrets to.
+    std::uint64_t edge = 0;      // For a relay, the tag of its subject.
   };
   using Seats = std::map<std::uint64_t, Seat>;
   using Found = tl::expected<Seats::iterator, ticket::Flaw>;
 
   [[nodiscard]] bool has_secrets(const std::optional<ticket::PublicKeys>& keys) const;
   [[nodiscard]] Found find(Instant now, const Address& from, PeerId viewer);
-  [[nodiscard]] Found check(Instant now, EventTime wall_clock, const Address& from, const Request& request);
+  [[nodiscard]] Found check(Instant now, const Event& event, const Address& from, const Request& request);
   void vacate(Seats::iterator seat);
   [[nodiscard]] const ticket::SignedPass& pass_for(Instant now, const Event& event, Seats::iterator seat);
 
@@ -88,6 +91,9 @@ class TicketDesk {
   Key secret_;
   std::size_t capacity_;
   std::optional<ticket::Secrets> secrets_;
+  std::optional<ticket::Generation> announced_;
+  std::optional<ticket::Secrets> former_;  // For doors that have not heard of the new generation yet.
+  Instant former_until_ = kLongAgo;
   Seats seats_;
   std::map<Address, Seats::iterator> by_address_;
   std::uint64_t sweep_cursor_ = 0;

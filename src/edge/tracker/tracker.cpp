@@ -50,6 +50,7 @@ Tracker::Tracker(Instant now, const Crypto& crypto, const TrackerConfig& config,
       edges_(crypto, config.channel, derive_random(crypto, seed, "edges")),
       next_sweep_(now + kSweepInterval) {
   door_.set_trackers(config.registries);
+  if (config.credential) vouch_ = vouch_for(crypto, *config.credential, desk_.public_key());
 }
 
 void Tracker::handle_datagram(Instant now, const Datagram& datagram) {
@@ -197,8 +198,8 @@ void Tracker::handle_announce(Instant now, const Datagram& datagram, const Annou
     if (accepted && !announce.awaits_keyframe) newest_ = std::max(newest_, held->claim.published);
     if (accepted) roster_.set_net_cap(held->claim.net_cap);
     if (accepted) edges_.set_revoked(held->claim.revoked_edges);
-    if (const auto keys = origin_.ticket_keys(); accepted && keys && announce.secrets)
-      desk_.take_secrets(*keys, *announce.secrets);
+    if (const auto keys = origin_.ticket_keys(); accepted && keys && held->claim.generation)
+      desk_.hear_origin(now, *keys, *held->claim.generation, announce.secrets);
   }
   Status status = origin_.status(now, datagram.from);
   status.token = announce.token;
@@ -207,6 +208,8 @@ void Tracker::handle_announce(Instant now, const Datagram& datagram, const Annou
   status.accepted = accepted;
   if (announce.signed_claim) status.receipt = origin_.earlier_receipt();
   if (announce.has_tickets) status.key = desk_.public_key();
+  if (announce.has_tickets && !announce.signed_claim) status.generation = desk_.announced();
+  if (announce.has_tickets && accepted) status.vouch = vouch_;
   if (accepted) status.audience = audience();
   send(now, datagram.from, status);
   if (accepted) ask_for_edge_list(now);

@@ -34,6 +34,7 @@ struct TrackerConfig {
   std::optional<PeerId> shard_relay;     // For one in an edge's shard: the relay behind the same port.
   std::vector<Address> registries;       // For a shard: the link's trackers, at which it claims seats.
   std::optional<Key> secret;             // See ticket::own_trackers_secret(). By default a random one.
+  std::optional<tracking::EdgeCredential> credential;  // With which it vouches for that key to the origin.
 };
 
 // A request from a host that has proved its address.
@@ -186,6 +187,7 @@ class Tracker final : public Node {
   tracking::CookieJar cookies_;
   tracking::OriginRecord origin_;
   tracking::TicketDesk desk_;
+  std::optional<tracking::Vouch> vouch_;
   tracking::Door door_;
   tracking::SeatRegistry seats_;
   tracking::Roster roster_;

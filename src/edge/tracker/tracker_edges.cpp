@@ -22,7 +22,7 @@ void note_referral(Instant now, std::optional<Visit>& last) {
 
 void Tracker::follow(Instant now, const EventState& event) {
   origin_.follow(now, event.beacon, event.time(now));
-  if (event.secrets) desk_.set_secrets(*event.secrets);
+  if (event.secrets) desk_.set_secrets(now, *event.secrets);
   if (event.secrets) door_.set_secrets(*event.secrets);
 }
 

@@ -8,7 +8,7 @@ using tracking::Refusal;
 using Step = tracking::SeatClaim::Step;
 
 void Tracker::handle_claims(Instant now, const Address& from, const tracking::SeatClaims& claims) {
-  if (!desk_.is_authentic(claims)) {
+  if (!desk_.is_authentic(now, claims)) {
     ++stats_.dropped;
     return;
   }
@@ -24,17 +24,18 @@ void Tracker::handle_claims(Instant now, const Address& from, const tracking::Se
 Refusal Tracker::check_ticket(Instant now, const Address& from, const Request& request, Reply& reply) {
   const tracking::TicketDesk::Event event{
       origin_.ticket_keys(), origin_.run() ? std::optional{origin_.run()->clock.estimate(now)} : std::nullopt,
-      origin_.wall_clock(now), config_.shard_relay ? nullptr : &edges_.revoked()};
+      origin_.wall_clock(now), config_.shard_relay ? nullptr : &edges_.revoked(), has_ended(edition())};
   const Refusal refusal = desk_.admit(now, event, from, request, reply);
   const auto held = event.keys ? desk_.holding(from) : std::nullopt;
   if (refusal != Refusal::kNone || !held) return refusal;
 
+  const std::uint32_t site = request.presence.receiving ? tracking::tag_of_site(crypto_, from) : 0;
   Door::Standing standing = Door::Standing::kGranted;
   if (config_.shard_relay) {
-    standing = door_.hold(now, held->seat, held->holder, held->until);
-  } else if (!seats_.hear(
-                 now, {},
-                 {held->seat, held->holder, roster_.find(from) != nullptr ? Step::kStay : Step::kEnter})) {
+    standing = door_.hold(now, held->seat, held->holder, held->until, Door::Use::kWhole, site);
+  } else if (!seats_.hear(now, {},
+                          {held->seat, held->holder,
+                           roster_.find(from) != nullptr ? Step::kStay : Step::kEnter, site})) {
     standing = Door::Standing::kRefused;
   }
   if (standing == Door::Standing::kGranted) return Refusal::kNone;

@@ -2,15 +2,15 @@
 
 #include <set>
 
-#include "base/crypto/crypto.h"
+#include "protocol/ticket/pass.h"
 
 // The keys of an event with tickets:
 //
-//   issuer --signs--> ticket --sealed to `envelopes`--> tracker --signs--> pass --checked by `passes`-->
-//   neighbors
+//   issuer --signs--> ticket --sealed to `envelopes`--> tracker --signs--> pass --> neighbors
+//   `passes`, which only origins have --certifies--> the key that signs passes
 //
 // The origin publishes the public keys in its beacon, and seals the secrets to each tracker that it was told
-// of. They grow from the event's key, so passes outlast any origin and any tracker.
+// of. All that opens video is of one generation, which the origin can replace during a run.
 namespace mixcast::ticket {
 
 struct PublicKeys {
@@ -34,6 +34,15 @@ struct Envelope {
 
 inline constexpr Duration kFolderPeriod = 1min;
 
+// Names a generation, so that an origin which takes over can make the same secrets.
+struct Generation {
+  EventTime since;  // See PassKey.
+  EventTime follows;
+  std::uint64_t check = 0;  // The first bytes of its key. Other revocations give another.
+
+  bool operator==(const Generation&) const = default;
+};
+
 // All that it takes to check tickets and to issue passes.
 class Secrets {
  public:
@@ -41,6 +50,9 @@ class Secrets {
   // set of revoked edges.
   static Secrets of_event(const Crypto& crypto, const EventKey& event, const Key& issuer,
                           const std::set<std::uint64_t>& revoked_edges = {});
+  // With the same public keys and seats. Nobody who has other generations can work it out.
+  [[nodiscard]] Secrets renewed(const Crypto& crypto, const EventKey& event, EventTime since,
+                                EventTime follows, const std::set<std::uint64_t>& revoked_edges) const;
   // Nothing unless they are the secrets of `expected`.
   static std::optional<Secrets> unwrap(const Crypto& crypto, const Key& secret, const Envelope& envelope,
                                        const PublicKeys& expected);
@@ -48,7 +60,10 @@ class Secrets {
 
   [[nodiscard]] const Key& issuer() const { return issuer_; }
   [[nodiscard]] const Key& envelopes() const { return envelopes_; }
-  [[nodiscard]] const EventKey& passes() const { return passes_; }
+  // What servers' keys and secret folders grow from. Like passes(), it is this generation's.
+  [[nodiscard]] const Seed& shared() const { return shared_; }
+  [[nodiscard]] const Signer& passes() const { return passes_; }
+  [[nodiscard]] Generation generation() const;
   [[nodiscard]] const PublicKeys& public_keys() const { return public_keys_; }
   // Tells seats apart without naming them.
   [[nodiscard]] std::uint64_t tag_of(const Crypto& crypto, std::string_view seat) const;
@@ -58,10 +73,13 @@ class Secrets {
  private:
   Secrets(const Crypto& crypto, const Seed& seed, const Key& issuer);
 
+  void share(const Crypto& crypto, const Seed& shared);
+
   Seed seed_;
   Key issuer_;
   Key envelopes_;
-  EventKey passes_;
+  Seed shared_{};
+  Signer passes_;
   PublicKeys public_keys_;
 };
 

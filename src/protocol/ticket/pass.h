@@ -16,14 +16,41 @@ struct Pass {
   EventTime expires;       // With the ticket.
 };
 
-// A pass and a signature, which also covers the holder's PeerId. Only that holder can use it.
-using SignedPass = std::array<std::uint8_t, 8 + 6 + 6 + sizeof(Signature)>;
+// The key that signs passes for one *generation* of an event's secrets. A revocation begins the next.
+struct PassKey {
+  Key key{};
+  EventTime since;    // In whole milliseconds. It names the generation.
+  EventTime follows;  // The `since` of the one before, as far as the origin knew it.
+};
 
-[[nodiscard]] SignedPass sign_pass(const Crypto& crypto, const EventKey& key, PeerId holder,
+// A PassKey, and the signature of the beacon's `passes` key, which no origin hands out.
+using Certificate = std::array<std::uint8_t, sizeof(Key) + 6 + 6 + sizeof(Signature)>;
+// A pass and a signature, which also covers the holder's PeerId. Only that holder can use it.
+using BarePass = std::array<std::uint8_t, 8 + 6 + 6 + sizeof(Signature)>;
+
+struct Signer {
+  EventKey key;
+  Certificate certificate{};
+};
+
+struct SignedPass {
+  BarePass bare{};
+  Certificate certificate{};
+
+  bool operator==(const SignedPass&) const = default;
+};
+
+[[nodiscard]] Certificate certify(const Crypto& crypto, const EventKey& root, const PassKey& key);
+[[nodiscard]] SignedPass sign_pass(const Crypto& crypto, const Signer& signer, PeerId holder,
                                    const Pass& pass);
-[[nodiscard]] bool is_authentic(const Crypto& crypto, const Key& key, PeerId holder, const SignedPass& held);
-// Unproven.
-[[nodiscard]] Pass read_pass(const SignedPass& held);
+[[nodiscard]] bool is_authentic(const Crypto& crypto, const Key& root, const Certificate& held);
+[[nodiscard]] bool is_authentic(const Crypto& crypto, const PassKey& key, PeerId holder,
+                                const BarePass& held);
+[[nodiscard]] bool is_authentic(const Crypto& crypto, const Key& root, PeerId holder, const SignedPass& held);
+// These are unproven.
+[[nodiscard]] PassKey read_key(const Certificate& held);
+[[nodiscard]] Pass read_pass(const BarePass& held);
+[[nodiscard]] inline Pass read_pass(const SignedPass& held) { return read_pass(held.bare); }
 
 // Hides or shows the name of the safety net's folder, which travels beside a pass. The ticket is the secret
 // that its holder and the tracker share, and the pass is never the same for two names.

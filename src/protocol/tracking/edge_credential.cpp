@@ -4,6 +4,7 @@ namespace mixcast::tracking {
 namespace {
 
 constexpr std::string_view kContext = "mixcast edge certificate";
+constexpr std::string_view kVouchContext = "mixcast tracker key";
 
 Bytes signed_bytes(const EdgeCertificate& certificate) {
   Bytes bytes(sizeof(Key) + 8 + certificate.name.size());
@@ -23,6 +24,15 @@ Result<EdgeCredential> EdgeCredential::issue(const Crypto& crypto, const EventKe
     certificate.signature = crypto.sign(event, kContext, signed_bytes(certificate));
     return EdgeCredential{certificate, secret};
   });
+}
+
+Vouch vouch_for(const Crypto& crypto, const EdgeCredential& credential, const Key& key) {
+  return {credential.certificate, crypto.sign(crypto.event_key(credential.secret), kVouchContext, key)};
+}
+
+bool is_authentic(const Crypto& crypto, const ChannelId& channel, const Vouch& vouch, const Key& key) {
+  return is_authentic(crypto, channel, vouch.certificate) &&
+         crypto.verify(vouch.certificate.key, kVouchContext, key, vouch.signature);
 }
 
 Result<> check_edge_name(std::string_view name) {

@@ -9,7 +9,7 @@ namespace mixcast::tracking {
 
 inline constexpr std::size_t kMaxEdgeNameBytes = 32;
 
-// The organizer's word that the holder of a key may run an edge. It lets nobody sign video.
+// The organizer's word that the holder of a key may run an edge or a tracker. It lets nobody sign video.
 struct EdgeCertificate {
   std::string name;
   Key key{};
@@ -26,6 +26,17 @@ struct EdgeCredential {
                                                     const std::string& name, EventTime expires,
                                                     const Seed& secret);
 };
+
+// A tracker's word, by its credential, that an X25519 key is its own.
+struct Vouch {
+  EdgeCertificate certificate;
+  Signature signature{};
+};
+
+[[nodiscard]] Vouch vouch_for(const Crypto& crypto, const EdgeCredential& credential, const Key& key);
+// Its certificate too, but for the expiry.
+[[nodiscard]] bool is_authentic(const Crypto& crypto, const ChannelId& channel, const Vouch& vouch,
+                                const Key& key);
 
 // Names appear in logs and metrics, so they have only letters, digits, dots, dashes and underscores.
 [[nodiscard]] Result<> check_edge_name(std::string_view name);

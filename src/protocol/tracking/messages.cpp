@@ -83,7 +83,8 @@ void layout(Io& io, Field<Io, Reply>& reply) {
   if (reply.origin) io.address(*reply.origin);
   if (reply.batch) layout(io, *reply.batch);
   if (reply.pass) {
-    io.bytes(*reply.pass);
+    io.bytes(reply.pass->bare);
+    io.bytes(reply.pass->certificate);
     io.bytes(reply.net_folder);
     io.flags(reply.secrets);
     if (reply.secrets) layout(io, *reply.secrets);
@@ -123,6 +124,8 @@ void layout(Io& io, Field<Io, Claim>& claim) {
   io.u48(claim.published);
   io.count(claim.revoked_edges, kMaxRevokedEdges);
   for (auto& tag : claim.revoked_edges) io.u64(tag);
+  io.flags(claim.generation);
+  if (claim.generation) layout(io, *claim.generation);
 }
 
 template <typename Io>
@@ -176,11 +179,14 @@ void layout(Io& io, Field<Io, Status>& status) {
   bool on_net = status.audience && status.audience->net_rate != Rate{};
   bool by_http = status.audience && status.audience->http_viewers != 0;
   bool in_ladder = status.audience && !status.audience->ladder.rungs.empty();
-  io.last_flags(on_net, status.receipt, by_http, in_ladder);
+  io.last_flags(on_net, status.receipt, by_http, in_ladder, status.generation, status.vouch);
   if (by_http && status.audience) io.u32(status.audience->http_viewers);
   if (on_net && status.audience) io.kbps(status.audience->net_rate);
   if (status.receipt) layout(io, *status.receipt);
   if (in_ladder && status.audience) layout(io, status.audience->ladder);
+  if (status.generation) layout(io, *status.generation);
+  if (status.vouch) layout(io, status.vouch->certificate);
+  if (status.vouch) io.bytes(status.vouch->signature);
 }
 
 template <typename Io>
@@ -260,10 +266,7 @@ void layout(Io& io, Field<Io, EdgeReport>& report) {
   io.u32(report.token);
   io.u32(report.serial);
   layout(io, report.cookie);
-  io.sized(report.certificate.name, kMaxEdgeNameBytes);
-  io.bytes(report.certificate.key);
-  io.time(report.certificate.expires);
-  io.bytes(report.certificate.signature);
+  layout(io, report.certificate);
   io.address(report.first_shard);
   io.count(report.rooms, kMaxShards);
   for (auto& room : report.rooms) io.u16(room);
@@ -341,6 +344,7 @@ void layout(Io& io, Field<Io, SeatClaims>& all) {
     io.u64(claim.seat);
     io.u64(claim.holder);
     io.choice(claim.step, SeatClaim::Step::kLeave);
+    io.u32(claim.site);
   }
   io.bytes(all.mac);
 }
@@ -438,7 +442,7 @@ bool lists(const Crypto& crypto, const EdgeList& list, const Address& shard) {
 Tag mac_of(const Crypto& crypto, const ticket::Secrets& secrets, SeatClaims claims) {
   std::array<std::uint8_t, kMaxDatagram> buffer;
   claims.mac = {};
-  return crypto.mac(crypto.derive(secrets.envelopes(), "seat claims"), signed_bytes(claims, buffer));
+  return crypto.mac(crypto.derive(secrets.shared(), "seat claims"), signed_bytes(claims, buffer));
 }
 
 SignedEdgeReport sign_report(const Crypto& crypto, const EventKey& edge, const EdgeReport& report) {

@@ -132,10 +132,11 @@ struct Claim {
   int spare_lanes = 0;
   SignedBeacon beacon;
   Siblings siblings;
-  Rate net_cap;                              // On what all viewers take from the safety net. Zero: none.
-  SegmentId published = 0;                   // Its highest number so far.
-  Level level;                               // Empty in an event with one quality.
-  std::vector<std::uint64_t> revoked_edges;  // See tag_of_edge().
+  Rate net_cap;                                  // On what all viewers take from the safety net. Zero: none.
+  SegmentId published = 0;                       // Its highest number so far.
+  Level level;                                   // Empty in an event with one quality.
+  std::vector<std::uint64_t> revoked_edges;      // See tag_of_edge().
+  std::optional<ticket::Generation> generation;  // Of the tickets' secrets.
 };
 
 struct SignedClaim {
@@ -171,6 +172,8 @@ struct Status {
   std::optional<SegmentId> published;       // The highest that any origin has claimed.
   // The highest that a viewer has shown. For an origin that has begun, the highest from before its run.
   std::optional<Receipt> receipt;
+  std::optional<ticket::Generation> generation;  // Of the last claim, for an origin that has not begun.
+  std::optional<Vouch> vouch;                    // For `key`. Only if accepted.
 };
 
 // Tracker to a host of another version, which reads ours in the datagram's head. See version.h.
@@ -288,6 +291,7 @@ struct SeatClaim {
   std::uint64_t seat = 0;
   std::uint64_t holder = 0;
   Step step = Step::kEnter;
+  std::uint32_t site = 0;  // See tag_of_site(). 0 unless the holder takes the whole stream at that door.
 };
 
 // Door to each of the link's trackers.

@@ -38,6 +38,21 @@ void layout(Io& io, Field<Io, ticket::Envelope>& envelope) {
 }
 
 template <typename Io>
+void layout(Io& io, Field<Io, ticket::Generation>& generation) {
+  io.time(generation.since);
+  io.time(generation.follows);
+  io.u64(generation.check);
+}
+
+template <typename Io>
+void layout(Io& io, Field<Io, EdgeCertificate>& certificate) {
+  io.sized(certificate.name, kMaxEdgeNameBytes);
+  io.bytes(certificate.key);
+  io.time(certificate.expires);
+  io.bytes(certificate.signature);
+}
+
+template <typename Io>
 void layout(Io& io, Field<Io, Level>& level) {
   io.count(level.ladder, kMaxRungs);
   if constexpr (!Io::kWrites) level.rungs.resize(level.ladder.size());

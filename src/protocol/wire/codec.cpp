@@ -236,12 +236,17 @@ void get(Reader& in, Standby& m) {
 
 void put(Writer& out, const Pass& m) {
   out.bytes(m.pass);
-  out.u8(m.wants_yours);
+  out.u8(m.wants_yours | m.wants_key << 1);
 }
 void get(Reader& in, Pass& m) {
   in.copy_to(m.pass);
-  m.wants_yours = in.u8() != 0;
+  const int flags = in.u8();
+  m.wants_yours = (flags & 1) != 0;
+  m.wants_key = (flags & 2) != 0;
 }
+
+void put(Writer& out, const PassKey& m) { out.bytes(m.certificate); }
+void get(Reader& in, PassKey& m) { in.copy_to(m.certificate); }
 
 // A first byte counts 256s of length from 1 up. With 0 there, no length follows.
 constexpr std::size_t kLongestBody = 3 * 256 - 1;

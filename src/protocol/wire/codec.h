@@ -21,7 +21,7 @@ inline constexpr std::size_t kProbeOverhead = 3;
 inline constexpr std::size_t kMinStatusBytes = 45;
 inline constexpr std::size_t kMaxStatusBytes =
     kMinStatusBytes + 1 + 4 * Holdings::kRuns + kLanes * (15 + 3 + 2 * Path::static_capacity);
-inline constexpr std::size_t kPassBytes = 2 + sizeof(Pass);
+inline constexpr std::size_t kPassBytes = 2 + std::max(sizeof(Pass), sizeof(PassKey));
 inline constexpr std::size_t kMaxNoteBytes = 40;  // Any other message.
 
 // Views in `packet` point into `plaintext`. False if any part is malformed.

@@ -264,9 +264,16 @@ struct Pass {
   static constexpr Kind kKind = 48;
   std::array<std::uint8_t, 84> pass{};
   bool wants_yours = false;
+  bool wants_key = false;  // With your pass, which I could not verify.
 };
 
-using Message = std::variant<Coded, Status, Pass, RepairOrder, RepairRefusal, Missing, Wish, Lead, Introduce,
-                             Introduction, Probe, ProbeReport, Goodbye, Standby>;
+// The certificate of the key that has signed the sender's pass, for a neighbor that may not know it.
+struct PassKey {
+  static constexpr Kind kKind = 49;
+  std::array<std::uint8_t, 108> certificate{};
+};
+
+using Message = std::variant<Coded, Status, Pass, PassKey, RepairOrder, RepairRefusal, Missing, Wish, Lead,
+                             Introduce, Introduction, Probe, ProbeReport, Goodbye, Standby>;
 
 }  // namespace mixcast::wire

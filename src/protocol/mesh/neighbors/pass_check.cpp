@@ -10,6 +10,7 @@ constexpr Duration kAskAhead = 15s;
 // For a new neighbor whose pass is still on its way from a tracker.
 constexpr Duration kPatience = 2s;
 constexpr Duration kAskPeriod = 50ms;  // Beyond a round trip.
+constexpr std::size_t kMostKeys = 4;
 
 }  // namespace
 
@@ -18,20 +19,27 @@ void PassCheck::set_credentials(const std::optional<ticket::PublicKeys>& keys, c
   clock_ = clock.value_or(clock_);
   if (std::exchange(keys_, keys) != keys) {
     for (const Neighbor* neighbor : neighbors_.all()) states_[*neighbor] = {};
+    pass_keys_.clear();
   }
   if (own == nullptr) return own_.reset();
   if (std::exchange(own_, *own) == *own) return;
-  note_issue(ticket::read_pass(*own).issued);
+  const ticket::PassKey key = ticket::read_key(own->certificate);
+  if (is_news(key)) learn(key);
+  note_issue(counted_issue(ticket::read_pass(*own).issued, key.since));
   for (const Neighbor* neighbor : neighbors_.all()) show(*neighbor);
 }
 
 bool PassCheck::admit(Instant now, const Neighbor& from, const wire::Packet& packet) {
   if (!keys_) return true;
   for (const wire::Message& message : packet.messages) {
+    if (const auto* key = std::get_if<wire::PassKey>(&message)) take_key(from, key->certificate);
     const auto* shown = std::get_if<wire::Pass>(&message);
     if (shown == nullptr) continue;
-    if (shown->wants_yours && neighbors_.grant_favor(now, from)) show(from);
-    take(from, shown->pass);
+    if (shown->wants_yours && neighbors_.grant_favor(now, from)) {
+      states_[from].owed_key = shown->wants_key;
+      show(from);
+    }
+    take(now, from, shown->pass);
   }
   const Duration rest = good(from) ? Duration{1s} : from.path.round_trip() + kAskPeriod;
   if (!good(from, kAskAhead) &&
@@ -44,12 +52,18 @@ bool PassCheck::admit(Instant now, const Neighbor& from, const wire::Packet& pac
 }
 
 void PassCheck::write(const Neighbor& to, Writer& out) {
-  if (!own_ || std::exchange(states_[to].shown, true)) return;
-  wire::write(out, wire::Pass{*own_, std::exchange(states_[to].wanted, false)});
+  if (!own_) return;
+  // Both would not fit in a control datagram, so the pass follows in the next.
+  if (std::exchange(states_[to].owed_key, false)) {
+    wire::write(out, wire::PassKey{own_->certificate});
+    return show(to);
+  }
+  if (std::exchange(states_[to].shown, true)) return;
+  wire::write(out, wire::Pass{own_->bare, std::exchange(states_[to].wanted, false), states_[to].forged});
 }
 
 void PassCheck::write(Writer& out) const {
-  if (own_) wire::write(out, wire::Pass{*own_});
+  if (own_) wire::write(out, wire::Pass{own_->bare});
 }
 
 void PassCheck::tick(Instant now) {
@@ -63,18 +77,55 @@ void PassCheck::tick(Instant now) {
   }
 }
 
-// Only a newer pass is worth a verification, and a false one is the last that its sender is granted.
-void PassCheck::take(const Neighbor& from, const ticket::SignedPass& held) {
+// Only a newer pass is worth a verification. After a false one, its sender is granted none until we know
+// another key.
+void PassCheck::take(Instant now, const Neighbor& from, const ticket::BarePass& held) {
   const ticket::Pass pass = ticket::read_pass(held);
-  if (states_[from].forged || (states_[from].theirs && pass.issued <= states_[from].theirs->issued)) return;
+  State& state = states_[from];
+  if (state.forged || (state.theirs && pass.issued <= counted_issue(state.theirs->issued, state.generation)))
+    return;
+  // A server's pass has the same time in every generation.
+  if (state.theirs && pass.issued <= state.theirs->issued && !neighbors_.grant_favor(now, from)) return;
   const auto shares_seat = [&](const Neighbor* other) {
     return other != &from && states_[*other].theirs && states_[*other].theirs->seat == pass.seat;
   };
   if (std::ranges::any_of(neighbors_.all(), shares_seat)) return;
-  states_[from].forged = !ticket::is_authentic(crypto_, keys_->passes, from.peer, held);
-  if (states_[from].forged) return;
-  states_[from].theirs = pass;
-  note_issue(pass.issued);
+  const auto signer = std::ranges::find_if(pass_keys_, [&](const ticket::PassKey& key) {
+    return ticket::is_authentic(crypto_, key, from.peer, held);
+  });
+  state.forged = signer == pass_keys_.end();
+  if (state.forged) return;
+  state.theirs = pass;
+  state.generation = signer->since;
+  note_issue(counted_issue(pass.issued, signer->since));
+}
+
+void PassCheck::take_key(const Neighbor& from, const ticket::Certificate& held) {
+  const ticket::PassKey key = ticket::read_key(held);
+  if (states_[from].false_key || !is_news(key)) return;
+  states_[from].false_key = !ticket::is_authentic(crypto_, keys_->passes, held);
+  if (!states_[from].false_key) learn(key);
+}
+
+bool PassCheck::is_news(const ticket::PassKey& key) const {
+  return std::ranges::count(pass_keys_, key.key, &ticket::PassKey::key) == 0 &&
+         (pass_keys_.size() < kMostKeys || key.since > pass_keys_.back().since);
+}
+
+void PassCheck::learn(const ticket::PassKey& key) {
+  pass_keys_.insert(std::ranges::upper_bound(pass_keys_, key.since, std::greater{}, &ticket::PassKey::since),
+                    key);
+  if (pass_keys_.size() > kMostKeys) pass_keys_.pop_back();
+  for (const Neighbor* neighbor : neighbors_.all()) states_[*neighbor].forged = false;
+}
+
+EventTime PassCheck::counted_issue(EventTime issued, EventTime generation) const {
+  for (const ticket::PassKey& key : pass_keys_) {
+    for (const EventTime replaced : {key.since, key.follows}) {
+      if (replaced > generation) issued = std::min(issued, replaced);
+    }
+  }
+  return issued;
 }
 
 void PassCheck::note_issue(EventTime issued) {
@@ -103,7 +154,9 @@ void PassCheck::show(const Neighbor& to) {
 
 bool PassCheck::good(const Neighbor& neighbor, Duration margin) const {
   const auto& pass = states_[neighbor].theirs;
-  return pass && clock_ < pass->expires && (!newest_ || newest_->back() + margin < pass->issued + kStale);
+  return pass && clock_ < pass->expires &&
+         (!newest_ ||
+          newest_->back() + margin < counted_issue(pass->issued, states_[neighbor].generation) + kStale);
 }
 
 }  // namespace mixcast

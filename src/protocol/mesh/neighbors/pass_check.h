@@ -13,6 +13,9 @@ namespace mixcast {
 // A pass ends with its ticket, or when it has gone *stale* for lack of renewal. Staleness is judged not by
 // the clock, but by the newest pass that we had seen a while ago. So while the trackers are down and nobody
 // can renew, no pass grows older, and when they are back everyone has time to.
+//
+// A pass counts as issued no later than its key was replaced. So all that a revoked server signs goes stale,
+// while honest viewers renew. A key's certificate is sent only to a neighbor that asks for it.
 class PassCheck {
  public:
   PassCheck(const Crypto& crypto, Neighborhood& neighbors)
@@ -36,13 +39,20 @@ class PassCheck {
  private:
   struct State {
     std::optional<ticket::Pass> theirs;
+    EventTime generation;  // Of that pass's key.
     Instant asked = kLongAgo;
-    bool forged = false;
+    bool forged = false;  // Or signed by a key that we do not know yet.
+    bool false_key = false;
+    bool owed_key = false;
     bool wanted = false;
     bool shown = false;  // Ours.
   };
 
-  void take(const Neighbor& from, const ticket::SignedPass& held);
+  void take(Instant now, const Neighbor& from, const ticket::BarePass& held);
+  void take_key(const Neighbor& from, const ticket::Certificate& held);
+  [[nodiscard]] bool is_news(const ticket::PassKey& key) const;
+  void learn(const ticket::PassKey& key);
+  [[nodiscard]] EventTime counted_issue(EventTime issued, EventTime generation) const;
   void note_issue(EventTime issued);
   void step(Instant now);
   void show(const Neighbor& to);
@@ -52,6 +62,7 @@ class PassCheck {
   Neighborhood& neighbors_;
   PerLink<State> states_;
   std::optional<ticket::PublicKeys> keys_;
+  std::vector<ticket::PassKey> pass_keys_;  // The newest first.
   std::optional<ticket::SignedPass> own_;
   EventTime clock_;
   // The newest issue that we have seen: now, at the last step, and at the one before.

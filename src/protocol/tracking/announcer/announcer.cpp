@@ -41,35 +41,13 @@ Announcer::Announcer(Instant now, const Crypto& crypto, AnnouncerConfig config, 
       may_warn_(now + kFirstWarning) {
   if (config_.own_tickets && !config_.ticket_issuer)
     config_.ticket_issuer = ticket::own_issuer(crypto, config_.key).channel;
-  make_secrets();
+  make_keyring();
   for (const Address& address : config_.trackers) {
     const auto token = derive_random(crypto, seed, "token for " + address.to_string()).next();
     sessions_.push_back(
         {.address = address, .matcher = Matcher{static_cast<std::uint32_t>(token)}, .due = now});
   }
   reschedule();
-}
-
-void Announcer::make_secrets() {
-  if (!config_.ticket_issuer) return;
-  secrets_ = ticket::Secrets::of_event(*crypto_, config_.key, *config_.ticket_issuer,
-                                       {config_.revoked_edges.begin(), config_.revoked_edges.end()});
-  pass_ = ticket::sign_pass(*crypto_, secrets_->passes(), self_,
-                            {static_cast<std::uint64_t>(self_), ticket::kForever, ticket::kForever});
-}
-
-// New secrets void every viewer's pass, which a failover should be spared.
-void Announcer::set_revoked_edges(std::vector<std::uint64_t> tags) {
-  config_.revoked_edges = std::move(tags);
-  const bool are_in_use = others_beacon_ && !others_beacon_->end && others_beacon_->tickets == ticket_keys();
-  if (!beacon_ && !(config_.elected && are_in_use)) make_secrets();
-}
-
-std::uint64_t Announcer::ticket_rule() const {
-  if (!config_.ticket_issuer) return 0;
-  return Reader{ticket::Secrets::of_event(*crypto_, config_.key, *config_.ticket_issuer).public_keys().passes}
-             .u64() |
-         1;
 }
 
 void Announcer::set_spare_lanes(int count) { spare_lanes_ = count; }
@@ -209,10 +187,6 @@ Instant Announcer::tracker_reached(const Address& own) const {
   return reached;
 }
 
-std::optional<ticket::PublicKeys> Announcer::ticket_keys() const {
-  return secrets_ ? std::optional{secrets_->public_keys()} : std::nullopt;
-}
-
 EventTime Announcer::event_time(Instant now) const {
   return EventTime{now.time_since_epoch() + clock_offset_};
 }
@@ -254,6 +228,7 @@ bool Announcer::handle_viewer(Instant now, const Address& from, const Request& r
 }
 
 bool Announcer::handle_status(Instant now, Instant arrived, Session& session, const Status& status) {
+  if (status.token == session.matcher.token()) hear_key(now, session, status);
   const std::optional<Instant> sent = session.matcher.match(status.token, status.sent_us);
   if (!sent) return false;
   const bool foreign = status.beacon && status.beacon->beacon.origin != self_;
@@ -268,10 +243,6 @@ bool Announcer::handle_status(Instant now, Instant arrived, Session& session, co
   if (foreign) highest_term_ = std::max(highest_term_, status.beacon->beacon.term);
   if (foreign && edition_of(status.beacon->beacon) > (others_beacon_ ? edition_of(*others_beacon_) : 0))
     others_beacon_ = status.beacon->beacon;
-  // Whoever can read the path could answer with a key of their own.
-  session.key = std::ranges::count(config_.partners_trackers, session.address) > 0 && status.key
-                    ? crypto_->public_key(ticket::own_trackers_secret(*crypto_, config_.key))
-                    : status.key;
   note_earlier(status.published.value_or(0));
   if (foreign) note_earlier(status.beacon->beacon);
   if (has_news) note_earlier(status.receipt->number);
@@ -403,6 +374,7 @@ void Announcer::begin_run(Instant now, EventTime start, SegmentId first_segment)
                        .origin = self_,
                        .term = appointment_ ? appointment_->term : highest_term_,
                        .tickets = ticket_keys()});
+  review_keyring(now);
 }
 
 void Announcer::watch_for_rival(Instant now, Instant sent, const Status& status) {
@@ -442,22 +414,25 @@ void Announcer::publish_beacon(Instant now, const Beacon& beacon) {
 Announce Announcer::announcement(Instant now, Session& session) {
   Announce announce{.token = session.matcher.token(),
                     .sent_us = session.matcher.stamp(now),
-                    .has_tickets = secrets_.has_value(),
+                    .has_tickets = keyring_.has_value(),
                     .awaits_keyframe = published_ != 0 && (!has_keyframe_ || withholds_)};
-  if (secrets_ && session.key) announce.secrets = secrets_->wrap(*crypto_, *session.key);
   if (beacon_ && now - session.heard < CookieJar::kLifetime) {
-    announce.signed_claim = sign_claim(*crypto_, config_.key,
-                                       {.cookie = session.cookie,
-                                        .cookie_held = now - session.heard,
-                                        .time = event_time(now),
-                                        .token = announce.token,
-                                        .spare_lanes = spare_lanes_,
-                                        .beacon = *beacon_,
-                                        .siblings = siblings_of(session.address),
-                                        .net_cap = config_.net_cap,
-                                        .published = published_,
-                                        .level = level_,
-                                        .revoked_edges = config_.revoked_edges});
+    review_keyring(now);
+    if (keyring_) announce.secrets = secrets_for(now, session);
+    announce.signed_claim =
+        sign_claim(*crypto_, config_.key,
+                   {.cookie = session.cookie,
+                    .cookie_held = now - session.heard,
+                    .time = event_time(now),
+                    .token = announce.token,
+                    .spare_lanes = spare_lanes_,
+                    .beacon = *beacon_,
+                    .siblings = siblings_of(session.address),
+                    .net_cap = config_.net_cap,
+                    .published = published_,
+                    .level = level_,
+                    .revoked_edges = config_.revoked_edges,
+                    .generation = keyring_ ? std::optional{keyring_->secrets().generation()} : std::nullopt});
   }
   return announce;
 }

@@ -7,8 +7,10 @@
 
 #include "base/crypto/crypto.h"
 #include "base/node.h"
+#include "protocol/tracking/announcer/keyring.h"
 #include "protocol/tracking/announcer/last_resort.h"
 #include "protocol/tracking/announcer/run_start.h"
+#include "protocol/tracking/announcer/tracker_key.h"
 #include "protocol/tracking/matcher.h"
 #include "protocol/tracking/messages.h"
 #include "protocol/tracking/outbox.h"
@@ -33,6 +35,8 @@ struct AnnouncerConfig {
   std::vector<Address> partners_trackers;    // They have ticket::own_trackers_secret().
   // The latest time that its folder names, if that is no copy and lacks nothing.
   std::optional<EventTime> last_moment;
+  bool tracker_credentials =
+      false;  // Other trackers get the tickets' secrets only if they show a credential.
 };
 
 // The outcome of an election.
@@ -51,7 +55,7 @@ class Announcer {
   // How many more standing orders the origin could take.
   void set_spare_lanes(int count);
   void set_level(Instant now, const Level& level);
-  // Before its run, this changes the tickets' secrets, unless a partner is on air with them.
+  // Before its run, this also changes the tickets' public keys, unless a partner is on air with them.
   void set_revoked_edges(std::vector<std::uint64_t> tags);
   void note_published(SegmentId id) { published_ = id; }
   // Only a run's first keyframe shows whether it has a ladder.
@@ -108,7 +112,7 @@ class Announcer {
   // The same for all origins that ask for the same tickets. Zero for none.
   [[nodiscard]] std::uint64_t ticket_rule() const;
   // The origin's own. Null in an event without tickets.
-  [[nodiscard]] const ticket::SignedPass* pass() const { return secrets_ ? &pass_ : nullptr; }
+  [[nodiscard]] const ticket::SignedPass* pass() const { return keyring_ ? &keyring_->pass() : nullptr; }
   [[nodiscard]] std::uint64_t dropped() const { return dropped_; }
   // From the tracker that knows the most viewers, among those that answer.
   [[nodiscard]] std::optional<AudienceSummary> audience(Instant now) const;
@@ -128,7 +132,9 @@ class Announcer {
     int version = kProtocolVersion;
     std::optional<tracking::Testimony> testimony;
     std::optional<AudienceSummary> audience;
-    std::optional<Key> key;
+    tracking::TrackerKey key;
+    std::optional<ticket::Generation> generation;
+    Instant keyless_since = kNever;
   };
 
   [[nodiscard]] bool handle_viewer(Instant now, const Address& from, const tracking::Request& request);
@@ -138,7 +144,10 @@ class Announcer {
   void note_earlier(SegmentId published);
   void note_earlier(const Beacon& beacon);
   void take_testimony(Instant now, Instant sent, Session& session, const tracking::Status& status);
-  void make_secrets();
+  void make_keyring();
+  void review_keyring(Instant now);
+  void hear_key(Instant now, Session& session, const tracking::Status& status);
+  [[nodiscard]] std::optional<ticket::Envelope> secrets_for(Instant now, Session& session);
   void try_to_start(Instant now);
   void begin_lone_run(Instant now, EventTime start, EventTime credited,
                       std::span<const tracking::Testimony> testimonies);
@@ -158,8 +167,7 @@ class Announcer {
   AnnouncerConfig config_;
   PeerId self_;
   Instant created_;
-  std::optional<ticket::Secrets> secrets_;
-  ticket::SignedPass pass_{};
+  std::optional<tracking::Keyring> keyring_;
   std::optional<Beacon> others_beacon_;  // The newest.
   std::vector<Session> sessions_;
   std::uint64_t siblings_secret_;

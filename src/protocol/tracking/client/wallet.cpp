@@ -27,7 +27,7 @@ void Wallet::complete(Instant now, const TrackerSession& session, Request& reque
 void Wallet::handle_reply(Instant now, const Reply& reply) {
   if (!entry_) return;
   if (reply.flaw && reply.flaw != Flaw::kMissing) entry_->flaw = reply.flaw;
-  if (!reply.pass || now < entry_->renew_at ||
+  if (!reply.pass || !wants(now, *reply.pass) ||
       !ticket::is_authentic(*crypto_, entry_->keys.passes, self_, *reply.pass))
     return;
   entry_->pass = reply.pass;
@@ -37,6 +37,14 @@ void Wallet::handle_reply(Instant now, const Reply& reply) {
     entry_->secrets = ticket::Secrets::unwrap(*crypto_, secret_, *reply.secrets, entry_->keys);
   entry_->renew_at = now + ticket::kRenewal;
   entry_->flaw.reset();
+}
+
+// A tracker gives a pass of a new generation unasked. One that is behind must not take us back.
+bool Wallet::wants(Instant now, const ticket::SignedPass& offered) const {
+  if (!entry_->pass) return true;
+  const EventTime ours = ticket::read_key(entry_->pass->certificate).since;
+  const EventTime theirs = ticket::read_key(offered.certificate).since;
+  return theirs == ours ? now >= entry_->renew_at : theirs > ours;
 }
 
 void Wallet::review(Instant now, std::optional<EventTime> clock, const std::vector<TrackerSession>& sessions,

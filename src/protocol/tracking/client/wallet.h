@@ -50,6 +50,8 @@ class Wallet {
     std::optional<ticket::Secrets> secrets;
   };
 
+  [[nodiscard]] bool wants(Instant now, const ticket::SignedPass& offered) const;
+
   const Crypto* crypto_;
   PeerId self_;
   Key secret_;
