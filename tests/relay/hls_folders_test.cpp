@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/crypto/hex.h"
 #include "edge/http/hls_site.h"
 #include "edge/tracker/seat_registry.h"
 #include "tests/support/known_issue.h"
@@ -88,12 +89,26 @@ TEST_F(HlsFolders, EveryEdgeServesOneUntilItsTicketExpires) {
   for (const int edge : {0, 1, 2}) EXPECT_EQ(status(edge, kHome), 403);
 }
 
-TEST_F(HlsFolders, OneWithAnAlteredTicketOpensNothing) {
+TEST_F(HlsFolders, OneThatIsAlteredAnywhereOpensNothing) {
   const std::string good = playlist;
-  for (std::size_t at = 36; at < good.find('/'); ++at) {
+  for (std::size_t at = 0; at < good.find('/'); ++at) {
     playlist = good;
     playlist[at] = good[at] == '1' ? '2' : '1';
     EXPECT_EQ(status(1, kHome), 403) << at;
+  }
+}
+
+TEST_F(HlsFolders, OneDoesNotGiveItsTicketAway) {
+  const std::string token = ticket::write_ticket(real_crypto(), issuer, {}, {"bob", EventTime{2h}});
+  EXPECT_EQ(show("bob").find(to_hex(bytes_of(token))), std::string::npos);
+  playlist = show("bob").substr(0, 36) + to_hex(bytes_of(token)) + "/live.m3u8";
+  EXPECT_EQ(status(1, kHome), 403) << "nor can a ticket's holder make one up";
+}
+
+TEST_F(HlsFolders, ACopyAtAnotherAddressGetsNothingAtAnyOtherEdgeWhileThePlayerAlternates) {
+  while (now < 1h + 2min) {
+    for (const int edge : {0, 1}) ASSERT_EQ(status(edge, kHome), 200);
+    ASSERT_NE(ask(2, kAway, playlist).status, 200);
   }
 }
 

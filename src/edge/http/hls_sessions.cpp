@@ -11,8 +11,7 @@ namespace {
 using ticket::Flaw;
 
 constexpr std::size_t kSecretDigits = 24;
-constexpr std::size_t kFolderDigits = kSecretDigits + 12;       // The token follows.
-constexpr std::int64_t kLatestShownMs = std::int64_t{1} << 47;  // Later showings must fit into the digits.
+constexpr std::size_t kFolderDigits = kSecretDigits + 12;  // The token follows.
 constexpr std::size_t kChunksRemembered = 64;
 constexpr int kChunksOfAStart = 6;  // Three of video, and three of audio.
 constexpr std::size_t kChunksWeighed = 12;
@@ -102,25 +101,37 @@ tl::expected<std::string, Flaw> HlsSessions::open(EventTime now, const ticket::T
   Session* session = enter(now, ticket, site);
   if (session == nullptr) return tl::unexpected{Flaw::kInUse};
   session->shown_ms = std::max(session->shown_ms + 1, now.time_since_epoch() / 1ms);
-  return session->folder() + to_hex(bytes_of(token));
+  Bytes box(token.size() + sizeof(Tag));
+  copy_bytes(bytes_of(token), box);
+  real_crypto().seal(key_for(session->folder()), 0, {}, box);
+  return session->folder() + to_hex(box);
 }
 
-std::optional<std::string> HlsSessions::new_token_in(std::string_view folder) const {
-  if (folder.size() <= kFolderDigits) return std::nullopt;
+// Each showing has its own, so the nonce can be fixed.
+Key HlsSessions::key_for(std::string_view folder) const {
+  return real_crypto().hmac(real_crypto().derive(key_, "hls tokens"),
+                            bytes_of(folder.substr(0, kFolderDigits)));
+}
+
+bool HlsSessions::is_new(std::string_view folder) const {
+  if (folder.size() <= kFolderDigits) return false;
   const auto seat = seats_.find(folder.substr(0, kSecretDigits));
-  if (seat != seats_.end() && sessions_.at(seat->second).shown_ms >= shown_ms_of(folder)) return std::nullopt;
-  std::string token;
-  for (folder.remove_prefix(kFolderDigits); !folder.empty();) token += static_cast<char>(take_hex(folder, 2));
-  return token;
+  return seat == seats_.end() || sessions_.at(seat->second).shown_ms < shown_ms_of(folder);
 }
 
-// It counts as a showing of the ticket at the time when the folder was made. Only the ticket is authentic.
+std::optional<std::string> HlsSessions::token_in(std::string_view folder) const {
+  Bytes box;
+  for (auto rest = folder.substr(kFolderDigits); !rest.empty();) box.push_back(take_hex(rest, 2));
+  if (box.size() < sizeof(Tag) || !real_crypto().open(key_for(folder), 0, {}, box)) return std::nullopt;
+  return std::string{box.begin(), box.end() - sizeof(Tag)};
+}
+
+// It counts as a showing of the ticket at the time when the folder was made.
 void HlsSessions::take_up(EventTime now, std::string_view folder, const ticket::Ticket& ticket,
                           const Address& site) {
   const std::string_view secret = folder.substr(0, kSecretDigits);
   if (const auto seat = seats_.find(secret); seat != seats_.end() && seat->second != ticket.seat) return;
   const std::int64_t shown_ms = shown_ms_of(folder);
-  if (shown_ms >= kLatestShownMs) return;
   const auto known = sessions_.find(ticket.seat);
   if (known != sessions_.end() && known->second.shown_ms >= shown_ms) return;
   if (!make_room(now, ticket.seat)) return;

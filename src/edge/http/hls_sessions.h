@@ -17,8 +17,8 @@ namespace mixcast {
 // So each showing gets a new folder, and only the newest has playlists. The earlier ones keep the chunks that
 // no other folder has served: one player takes a chunk once, and two take it twice.
 //
-// A folder's name holds its ticket. So any server can take the session up, as when one host name leads to
-// several edges, or an edge has restarted.
+// A folder's name holds its ticket, sealed together with the rest of the name. So any server can take the
+// session up, as when one host name leads to several edges, but whoever sees the name has no ticket.
 class HlsSessions {
  public:
   // A player asks for the playlist at least once a chunk.
@@ -35,8 +35,10 @@ class HlsSessions {
   [[nodiscard]] tl::expected<std::string, ticket::Flaw> open(EventTime now, const ticket::Ticket& ticket,
                                                              const Address& site,
                                                              std::string_view token = {});
-  // The token in a folder that is new to this server, or else nothing. If it is good, call take_up().
-  [[nodiscard]] std::optional<std::string> new_token_in(std::string_view folder) const;
+  // To this server. If its token is good, call take_up().
+  [[nodiscard]] bool is_new(std::string_view folder) const;
+  // Nothing if any part of a new folder has been altered.
+  [[nodiscard]] std::optional<std::string> token_in(std::string_view folder) const;
   void take_up(EventTime now, std::string_view folder, const ticket::Ticket& ticket, const Address& site);
   // The session's ticket, always with a holder.
   [[nodiscard]] tl::expected<ticket::Ticket, ticket::Flaw> use(EventTime now, std::string_view folder,
@@ -75,6 +77,7 @@ class HlsSessions {
   // Null if another site has the seat.
   [[nodiscard]] Session* enter(EventTime now, const ticket::Ticket& ticket, const Address& site);
   [[nodiscard]] std::string secret_for(const ticket::Ticket& ticket, const Address& site) const;
+  [[nodiscard]] Key key_for(std::string_view folder) const;
 
   Seed key_;
   std::map<std::string, Session> sessions_;                // By seat.

@@ -106,11 +106,12 @@ http::Response HlsSite::route(Instant host_time, EventTime now, const http::Requ
 
 tl::expected<void, http::Response> HlsSite::take_up(Instant host_time, EventTime now, std::string_view folder,
                                                     const Address& from) {
-  const auto token = sessions_.new_token_in(folder);
-  if (!token) return {};
+  if (!sessions_.is_new(folder)) return {};
   if (!entry_.issuer) return tl::unexpected{no_issuer()};
   if (!checks_.take(host_time, from))
     return tl::unexpected{held(unavailable("too many tickets at once"), kSeatWait)};
+  const auto token = sessions_.token_in(folder);
+  if (!token) return tl::unexpected{refusal(Flaw::kForged)};
   const auto ticket = ticket::read_ticket(real_crypto(), *entry_.issuer, channel_, *token, now);
   if (!ticket) return tl::unexpected{refusal(ticket.error())};
   sessions_.take_up(now, folder, *ticket, site_of({from.ip}));

@@ -20,7 +20,7 @@ class HlsSite {
   void add(Instant now, const Body& piece);
   void set_ladder(const Ladder& ladder, SegmentId run = 0) { ladder_.set_ladder(ladder, run); }
   // With those, it names a session as other servers do.
-  void set_secrets(const ticket::Secrets& secrets) { sessions_.set_key(secrets.envelopes()); }
+  void set_secrets(const ticket::Secrets& secrets) { sessions_.set_key(secrets.lasting()); }
   // Until this is known, nobody is served. Another issuer ends all sessions.
   void set_entry(const EntryRule& entry);
   // `holds` claims a session's seat at the event's other servers until that time.

@@ -116,10 +116,14 @@ Envelope Secrets::wrap(const Crypto& crypto, const Key& recipient) const {
   return seal(crypto, crypto.hmac(crypto.derive(shared_, "wrapping"), recipient), recipient, 0, text);
 }
 
-std::uint64_t Secrets::tag_of(const Crypto& crypto, std::string_view seat) const {
+Seed Secrets::lasting() const {
   Seed lasting{};
   std::copy_n(seed_.begin(), kLastingBytes, lasting.begin());
-  const Digest digest = crypto.hmac(crypto.derive(lasting, "seats"), bytes_of(seat));
+  return lasting;
+}
+
+std::uint64_t Secrets::tag_of(const Crypto& crypto, std::string_view seat) const {
+  const Digest digest = crypto.hmac(crypto.derive(lasting(), "seats"), bytes_of(seat));
   return Reader{digest}.u64();
 }
 

@@ -65,6 +65,8 @@ class Secrets {
   [[nodiscard]] const Signer& passes() const { return passes_; }
   [[nodiscard]] Generation generation() const;
   [[nodiscard]] const PublicKeys& public_keys() const { return public_keys_; }
+  // It outlasts every revocation, so nothing that opens video may rest on it alone.
+  [[nodiscard]] Seed lasting() const;
   // Tells seats apart without naming them.
   [[nodiscard]] std::uint64_t tag_of(const Crypto& crypto, std::string_view seat) const;
   // Where the safety net serves those whose pass was issued then. It changes every kFolderPeriod.
