@@ -126,6 +126,15 @@ TEST_F(HttpStream, ResumesFromANumberThatItHoldsOrAwaits) {
   EXPECT_EQ(open("rung=7")->response.status, 404);
 }
 
+TEST_F(HttpStream, ANewEdgeSendsAReturningPageOnUntilItHasThePast) {
+  site_.set_route({.shards = {Address::loopback(1)}, .edges = {"https://other.example/"}});
+  add({10, 11});
+  EXPECT_EQ(open("resumes=1&age_ms=3300")->response.status, 503);
+  EXPECT_THAT(open("age_ms=3300")->segments, ElementsAre(10, 11));
+  for (SegmentId id = 12; id < 45; ++id) add({id});
+  EXPECT_EQ(open("resumes=1&age_ms=3300")->segments.at(0), 20);
+}
+
 TEST_F(HttpStream, PutsSegmentsInOrderAndGivesUpOneThatStaysAway) {
   const auto client = open();
   add({10, 12, 11, 14, 15});

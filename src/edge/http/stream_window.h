@@ -30,6 +30,8 @@ class Window {
   [[nodiscard]] bool reaches_back_to(SegmentId id) const {
     return !is_empty() && id >= released_[expired_].id;
   }
+  // Whether it has every keyframe that a start of this age could choose.
+  [[nodiscard]] bool covers(EventTime time, Duration age) const;
   // Where a joiner looks for its first keyframe.
   [[nodiscard]] SegmentId start(EventTime time, Duration most_age = Duration::min()) const;
   // The first entry with that segment or a later one, and the first keyframe or end from there on. Null if
