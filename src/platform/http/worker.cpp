@@ -42,6 +42,9 @@ constexpr Header kPublicHeaders[] = {
     {"Content-Security-Policy",
      "default-src 'self'; script-src 'self' 'unsafe-inline' 'wasm-unsafe-eval'; connect-src *; "
      "style-src 'self' 'unsafe-inline'; worker-src 'self' blob:; img-src * data:; media-src * blob:"},
+    // For a site that is isolated to embed the page. With require-corp, the page could load no CDN's video.
+    {"Cross-Origin-Embedder-Policy", "credentialless"},
+    {"Cross-Origin-Resource-Policy", "cross-origin"},
     {"Referrer-Policy", "same-origin"},
     {"X-Content-Type-Options", "nosniff"},
 };
