@@ -14,6 +14,7 @@
 #include "origin/archive/key_file.h"
 #include "origin/control/identity.h"
 #include "origin/failover/host/links.h"
+#include "platform/os/child.h"
 
 namespace mixcast {
 namespace {
@@ -139,6 +140,20 @@ Result<> check(BroadcastFlags& flags) {
             .map([](const api::SettingsFile&) {});
       })
       .and_then([&] { return check_reachable(options.origin.listen, options.config.event.trackers); });
+}
+
+// Without these the show starts, but lacks what the flag asks for.
+Result<> check_parts(const BroadcastOptions& options) {
+  const WatchPageOptions& page = options.page;
+  std::vector<std::pair<const char*, std::string>> urls{{"--web-url", page.url}};
+  urls.emplace_back("--safety-net", page.safety_net);
+  for (const std::string& url : page.fallbacks) urls.emplace_back("--fallback", url);
+  for (const auto& [flag, url] : urls) {
+    if (!url.empty() && !is_web_url(url)) return fail("{}: '{}' is not an http or https URL", flag, url);
+  }
+  if (options.plan.renditions.empty()) return {};
+  if (!is_on_path("ffmpeg")) return fail("--transcode needs FFmpeg, which is not on the PATH");
+  return {};
 }
 
 ListeningPorts ports_of(const BroadcastOptions& options) {
@@ -272,6 +287,7 @@ void add_broadcast_command(CLI::App& app) {
   make_role(command, {.check = [flags] { return check(*flags); },
                       .run = [flags](const Report& report) { return run_broadcast(flags->options, report); },
                       .web = &flags->options.page.web,
+                      .check_parts = [flags] { return check_parts(flags->options); },
                       .ports = [flags] { return ports_of(flags->options); },
                       .outputs = {{"--events", &options.origin.events}},
                       .folder = &options.origin.data});

@@ -153,8 +153,7 @@ void add_stage_flags(CLI::App& command, EdgeFlags& flags) {
 Result<> check_site(const EdgeOptions& options) {
   const std::string& url = options.web_url;
   if (!url.empty() && !options.web.listen) return fail("--web-url needs --web");
-  if (!url.empty() && ((!url.starts_with("http://") && !url.starts_with("https://")) ||
-                       url.size() > tracking::kMaxEdgeUrlBytes))
+  if (!url.empty() && (!is_web_url(url) || url.size() > tracking::kMaxEdgeUrlBytes))
     return fail("--web-url: give an http or https URL of at most {} bytes", tracking::kMaxEdgeUrlBytes);
   return check_web(options.web);
 }

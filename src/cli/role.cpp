@@ -6,6 +6,7 @@
 #include "cli/settings.h"
 #include "host/gist.h"
 #include "host/metrics/monitor.h"
+#include "platform/net/route.h"
 #include "platform/os/stop.h"
 #include "platform/os/trace_file.h"
 
@@ -64,12 +65,14 @@ bool covers(const Address& wide, const Address& other) {
   return wide.ip == other.ip || (wide.is_wildcard() && (!wide.is_v4() || other.is_v4()));
 }
 
-// Nothing is bound, since the role may be running.
+// None of these ports is bound, since the role may be running.
 Result<> check_ports(const Role& role, const RoleFlags& flags) {
   ListeningPorts ports = role.ports ? role.ports() : ListeningPorts{};
   ports.push_back({"--metrics", flags.metrics});
   if (role.web != nullptr && role.web->listen) ports.push_back({"--web", *role.web->listen});
   for (auto one = ports.begin(); one != ports.end(); ++one) {
+    if (one->address.port != 0 && !can_listen_at(one->address))
+      return fail("{}: {} is not an address of this machine", one->flag, one->address.to_string());
     for (auto other = ports.begin(); other != one; ++other) {
       const Address& a = one->address;
       const Address& b = other->address;

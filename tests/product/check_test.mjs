@@ -4,7 +4,7 @@ import { existsSync, mkdirSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 
-import { Show } from "./harness.mjs";
+import { MIXCAST, Show } from "./harness.mjs";
 
 async function check(show, line, ...flags) {
   writeFileSync(join(show.folder, "my.toml"), `[broadcast]\ndata = "${show.data}"\npublic = "${show.origin}"\nno_port_mapping = true\n${line}\n`);
@@ -33,6 +33,23 @@ test("a port that is used twice is named", () =>
     for (const kind of ["srt", "udp"]) assert.match(await check(show, "", "--input", `${kind}://0.0.0.0:7700`), /--listen and --input both use UDP port 7700/);
     assert.match(await check(show, "", "--input", "srt://0.0.0.0:9000", "--input", "whip://0.0.0.0:9000"), /both use UDP port 9000/);
     assert.equal(await check(show, "", "--input", "srt://0.0.0.0:9000", "--input", "rtmp://0.0.0.0:9000"), "good");
+  }));
+
+test("an address of another machine, a URL without its scheme, and a missing FFmpeg are named", () =>
+  Show.of(async (show) => {
+    for (const flag of ["--control", "--listen", "--metrics", "--web"]) {
+      assert.match(await check(show, "", flag, "203.0.113.7:8000"), new RegExp(`${flag}: .* not an address of this machine`));
+      assert.equal(await check(show, "", flag, `${show.origin}:8000`), "good");
+    }
+    assert.equal(await check(show, "", "--input", "udp://239.1.2.3:5000"), "good");
+    for (const flag of ["--web-url", "--fallback", "--safety-net"]) {
+      assert.match(await check(show, "", flag, "live.example"), new RegExp(`${flag}: .* not an http or https URL`));
+      assert.equal(await check(show, "", flag, "https://live.example"), "good");
+    }
+    assert.equal(await check(show, "", "--transcode", "360:500"), "good");
+    const bare = show.run(MIXCAST, ["check", "broadcast", "--config", "my.toml", "--transcode", "360:500"], { env: { PATH: show.folder } });
+    assert.equal(await bare.exited, 1);
+    assert.match(bare.err, /--transcode needs FFmpeg/);
   }));
 
 test("a viewer's or a relay's file that cannot be written is named", () =>

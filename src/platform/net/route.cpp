@@ -17,6 +17,12 @@ std::optional<Address> source_toward(const Address& peer) {
   return Address{.ip = to_address(address).ip};
 }
 
+bool can_listen_at(const Address& address) {
+  const SocketAddress any_port = to_socket_address({address.ip}, address.is_v4());
+  const Fd probe{socket(any_port.any.sa_family, SOCK_DGRAM | SOCK_CLOEXEC, 0)};
+  return bind(probe.get(), &any_port.any, sizeof any_port) == 0 || errno != EADDRNOTAVAIL;
+}
+
 std::vector<Address> own_addresses() {
   std::vector<Address> all;
   ifaddrs* first = nullptr;

@@ -11,6 +11,9 @@ namespace mixcast {
 // The address that it would send from. Nothing if it has no route there.
 std::optional<Address> source_toward(const Address& peer);
 
+// Whether a socket could be bound to that IP address.
+bool can_listen_at(const Address& address);
+
 // Those of its interfaces that are up and plugged in, but for loopback and IPv6's link-local ones.
 std::vector<Address> own_addresses();
 

@@ -4,8 +4,10 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <ranges>
 
 #include "platform/os/pipe.h"
+#include "platform/os/system.h"
 
 namespace mixcast {
 namespace {
@@ -33,6 +35,15 @@ void become(const Command& command, char* const* words, char* const* environment
 }
 
 }  // namespace
+
+bool is_on_path(std::string_view program) {
+  const char* path = std::getenv("PATH");
+  return std::ranges::any_of(
+      std::views::split(std::string_view{path != nullptr ? path : "/bin:/usr/bin"}, ':'),
+      [&](const auto& folder) {
+        return access((Path{folder.begin(), folder.end()} / program).c_str(), X_OK) == 0;
+      });
+}
 
 Result<Child> Child::start(const Command& command) {
   const std::vector<char*> words = pointers_to(command.words);

@@ -19,6 +19,8 @@ struct Command {
   int errors = STDERR_FILENO;
 };
 
+[[nodiscard]] bool is_on_path(std::string_view program);
+
 // A program that we run. It outlives neither this object nor the thread that started it.
 class Child {
  public:
