@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "base/crypto/hex.h"
+#include "platform/net/route.h"
 
 namespace mixcast {
 namespace {
@@ -44,8 +45,13 @@ std::string option_in(std::string_view options, std::string_view prefix) {
 
 Result<EventLink> EventLink::parse(std::string_view text) {
   text = trimmed(text);
-  if (const auto hash = text.find('#'); text.starts_with("http") && hash != std::string_view::npos)
-    return parse(fmt::format("{}{}", kScheme, text.substr(hash + 1)));
+  if (const auto hash = text.find('#'); text.starts_with("http") && hash != std::string_view::npos) {
+    return parse(fmt::format("{}{}", kScheme, text.substr(hash + 1))).map([&](EventLink link) {
+      const std::string_view site = text.substr(std::min(text.find("//"), hash - 2) + 2);
+      link.page_host = site.substr(0, site.find_first_of(":/?#"));
+      return link;
+    });
+  }
   const auto question = text.find('?');
   const std::string_view options = question == std::string_view::npos ? "" : text.substr(question + 1);
   text = text.substr(0, question);
@@ -74,8 +80,18 @@ std::string EventLink::to_string() const {
   return fmt::format("{}{}/{}", kScheme, fmt::join(trackers, ","), to_hex(channel));
 }
 
+std::vector<std::string> EventLink::trackers_in_reach() const {
+  const auto is_out_of_reach = [](const std::string& tracker) {
+    const auto address = Address::parse(tracker);
+    return address && !has_route_to(*address);
+  };
+  if (page_host.empty() || !std::ranges::all_of(trackers, is_out_of_reach)) return trackers;
+  const std::string stand_in = fmt::format("{}:{}", page_host, port_of(trackers.front()).value_or(0));
+  return resolve_to_reach(stand_in).map(has_route_to).value_or(false) ? std::vector{stand_in} : trackers;
+}
+
 Result<std::vector<Address>> EventLink::resolve_trackers(Duration patience) const {
-  return resolve_all(trackers, patience);
+  return resolve_all(trackers_in_reach(), patience, resolve_to_reach);
 }
 
 Address any_address_for(const std::vector<Address>& trackers) {

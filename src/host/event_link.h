@@ -15,13 +15,17 @@ struct EventLink {
 
   std::vector<std::string> trackers;
   ChannelId channel{};
-  std::string ticket;  // From a "?ticket=" at its end. to_string() leaves it out.
-  std::string title;   // Likewise, and still percent-encoded.
+  std::string ticket;     // From a "?ticket=" at its end. to_string() leaves it out.
+  std::string title;      // Likewise, and still percent-encoded.
+  std::string page_host;  // Of a link to a watch page.
 
   // It also takes the link to a watch page, which has the same after a "#".
   static Result<EventLink> parse(std::string_view text);
   [[nodiscard]] std::string to_string() const;
-  // It fails only if no tracker's name can be looked up.
+  // For a viewer. A page's link has only one address of each tracker. If this host has no route to any of
+  // them, the page's host stands in for the first: its name may have an address of the other family.
+  [[nodiscard]] std::vector<std::string> trackers_in_reach() const;
+  // Of those. It fails only if no name can be looked up.
   [[nodiscard]] Result<std::vector<Address>> resolve_trackers(Duration patience = 1500ms) const;
 };
 

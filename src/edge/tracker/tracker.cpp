@@ -249,7 +249,8 @@ void Tracker::handle_request(Instant now, const Address& from, const Request& re
   } else if (request.padded) {
     serve_stranger(now, from, request, reply);
   }
-  if (is_inside(from)) show_origin_from_inside(reply);
+  if (config_.public_address && (is_inside(from) || from.is_v4() != config_.public_address->is_v4()))
+    show_origin_at_tracker(reply);
   send(now, from, std::move(reply));
 }
 
@@ -423,8 +424,8 @@ bool Tracker::is_inside(const Address& address) const {
          (address.is_loopback() || address.ip == own->ip || (address.is_private() && !own->is_private()));
 }
 
-// Few routers let a host reach their own outer address.
-void Tracker::show_origin_from_inside(Reply& reply) const {
+// Few routers let a host reach their own outer address, and a host may have only the other family.
+void Tracker::show_origin_at_tracker(Reply& reply) const {
   if (reply.origin == config_.public_address) reply.origin = kAtTracker;
   if (!reply.batch) return;
   for (Contact& contact : reply.batch->candidates) {

@@ -172,7 +172,7 @@ class Tracker final : public Node {
   [[nodiscard]] Duration statement_period(Instant now) const;
   [[nodiscard]] bool has_room_for(const Address& address) const;
   [[nodiscard]] bool is_inside(const Address& address) const;
-  void show_origin_from_inside(Reply& reply) const;
+  void show_origin_at_tracker(Reply& reply) const;
   [[nodiscard]] bool offers_origin(Rung rung) const;
   [[nodiscard]] std::optional<Address> backup_for(const tracking::Member& member) const;
   [[nodiscard]] Level level_for(const Request& request) const;

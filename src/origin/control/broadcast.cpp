@@ -344,7 +344,7 @@ Result<> set_up_and_run(BroadcastOptions& options, const Report& report) {
   options.origin.own_tracker = identity->address;
   add_partners_trackers(options, *identity);
   // Only once, so that a Begin needs no name server.
-  const auto trackers = identity->link.resolve_trackers(1min);
+  const auto trackers = resolve_all(identity->link.trackers, 1min);
   if (!trackers) return fail("the watch page: {}", trackers.error());
 
   return Station::open(options, *identity).and_then([&](const std::unique_ptr<Station>& station) {

@@ -78,8 +78,11 @@ Result<> look_up_names(BroadcastOptions& options) {
 Result<Identity> establish_identity(const BroadcastOptions& options) {
   PortForwarding mapping = forward_ports(options);
   const std::string name = public_name_of(options, mapping);
-  const auto address = resolve(name);
-  if (!address) return fail("--public: {}", address.error());
+  const auto addresses = addresses_of(name);
+  if (!addresses) return fail("--public: {}", addresses.error());
+  if (options.origin.listen.is_v4() && !addresses->back().is_v4())
+    warn(
+        "--public has an IPv6 address, but fans who have only IPv6 cannot join unless --listen is [::]:PORT");
   return make_or_read_key(options.origin.key_file).map([&](const EventKey& key) {
     EventLink link{.trackers = {name}, .channel = key.channel};
     std::ranges::copy(options.tracker_names, std::back_inserter(link.trackers));
@@ -89,7 +92,7 @@ Result<Identity> establish_identity(const BroadcastOptions& options) {
         .stream_id = secret_for(key, "stream id").substr(0, 12),
         .control_token = options.api_token.empty() ? secret_for(key, "control room") : options.api_token,
         .host = without_port(name),
-        .address = *address,
+        .address = addresses->front(),
         .link = link,
         .mapping = std::move(mapping)};
   });

@@ -7,6 +7,7 @@
 #include <memory>
 #include <thread>
 
+#include "platform/net/route.h"
 #include "platform/net/socket_address.h"
 #include "platform/os/stop.h"
 #include "platform/os/system.h"
@@ -24,24 +25,37 @@ bool is_host_name(const std::string& host) {
 
 }  // namespace
 
-Result<Address> resolve(const std::string& host_and_port) {
-  if (auto literal = Address::parse(host_and_port)) return literal;
+Result<std::vector<Address>> addresses_of(const std::string& host_and_port) {
+  if (const auto literal = Address::parse(host_and_port)) return std::vector{*literal};
   const std::string host = host_and_port.substr(0, host_and_port.rfind(':'));
   const auto port = port_of(host_and_port);
   if (!port || !is_host_name(host))
     return fail("'{}' is not an address like example.org:7000, 192.0.2.1:7000 or [2001:db8::1]:7000",
                 host_and_port);
   // RFC 6761. Without an /etc/hosts, the resolver would ask the network.
-  if (host == "localhost") return Address::loopback(*port);
+  if (host == "localhost") return std::vector{Address::loopback(*port)};
   const addrinfo hints{.ai_socktype = SOCK_DGRAM};
   addrinfo* first = nullptr;
   if (const int error = getaddrinfo(host.c_str(), nullptr, &hints, &first); error != 0) {
     return fail("cannot look up {}: {}", host, gai_strerror(error));
   }
   const std::unique_ptr<addrinfo, void (*)(addrinfo*)> owner{first, freeaddrinfo};
-  const addrinfo* v4 = first;
-  while (v4 != nullptr && v4->ai_family != AF_INET) v4 = v4->ai_next;
-  return Address{to_address((v4 != nullptr ? v4 : first)->ai_addr).ip, *port};
+  std::vector<Address> all;
+  for (const addrinfo* each = first; each != nullptr; each = each->ai_next)
+    all.push_back({to_address(each->ai_addr).ip, *port});
+  std::ranges::stable_partition(all, &Address::is_v4);
+  return all;
+}
+
+Result<Address> resolve(const std::string& host_and_port) {
+  return addresses_of(host_and_port).map([](const std::vector<Address>& all) { return all.front(); });
+}
+
+Result<Address> resolve_to_reach(const std::string& host_and_port) {
+  return addresses_of(host_and_port).map([](const std::vector<Address>& all) {
+    const auto found = std::ranges::find_if(all, has_route_to);
+    return found != all.end() ? *found : all.front();
+  });
 }
 
 Result<std::vector<Address>> resolve_all(const std::vector<std::string>& names, Duration patience,

@@ -8,8 +8,12 @@
 
 namespace mixcast {
 
-// Looks up HOST:PORT, preferring IPv4, which more viewers have. It may block.
+// All addresses of HOST:PORT, and at least one. IPv4 comes first, since more viewers have it. It may block.
+Result<std::vector<Address>> addresses_of(const std::string& host_and_port);
+// The first of them.
 Result<Address> resolve(const std::string& host_and_port);
+// The first that this host has a route to, or else the first.
+Result<Address> resolve_to_reach(const std::string& host_and_port);
 
 // Looks all up side by side, and returns the addresses in their order. Once it has one and `patience` is
 // over, it waits for no more. It fails if it finds none.

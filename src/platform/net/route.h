@@ -10,6 +10,7 @@ namespace mixcast {
 
 // The address that it would send from. Nothing if it has no route there.
 std::optional<Address> source_toward(const Address& peer);
+inline bool has_route_to(const Address& peer) { return source_toward(peer).has_value(); }
 
 // Whether a socket could be bound to that IP address.
 bool can_listen_at(const Address& address);

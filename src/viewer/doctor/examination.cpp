@@ -101,8 +101,8 @@ bool knows_running_event(const TrackerFindings& tracker) {
 Findings examine(const EventLink& link) {
   Findings findings;
   std::vector<Address> addresses;
-  for (const std::string& name : link.trackers) {
-    findings.trackers.push_back({.name = name, .address = resolve(name)});
+  for (const std::string& name : link.trackers_in_reach()) {
+    findings.trackers.push_back({.name = name, .address = resolve_to_reach(name)});
     if (const auto& address = findings.trackers.back().address) addresses.push_back(*address);
   }
   findings.socket = UdpSocket::bind(any_address_for(addresses)).map([&](UdpSocket socket) {
