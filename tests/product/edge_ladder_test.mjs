@@ -47,10 +47,12 @@ test("viewers and HTTP streams at an edge get any rung, and change it without a 
     const edge = await startEdge(show, "edge");
     await edge.says(/serving viewers/);
     const zapper = startViewer(show, "zapper", "--rung", "small", "--commands", "-");
-    const screen = startViewer(show, "screen", "--max-height", 130);
     const urls = [edge.url, `http://${show.origin}:7700/`];
     const streams = await Promise.all(urls.map((url) => flowing(show, url, "rung=small")));
     assert.deepEqual(streams[0].ladder.rungs.map(({ height }) => height), [180, 120, 72, 0]);
+    // A joiner begins at the base rung, which at first rests on a rough measurement of the rates.
+    await until("the base rung is settled", () => streams[0].ladder.base <= 2);
+    const screen = startViewer(show, "screen", "--max-height", 130);
     await until("both play at the edge", async () => (await edge.metric("viewers")) === 2 && (await edge.metric("playing_ratio")) === 1);
 
     for (const rung of ["large", "medium"]) {
@@ -58,8 +60,6 @@ test("viewers and HTTP streams at an edge get any rung, and change it without a 
       await Promise.all(urls.map((url, i) => changeRung(show, url, streams[i], `rung=${rung}`)));
       await until(`all play ${rung}`, () => [zapper.of("played"), ...streams.map(({ segments }) => segments)].every((all) => all.at(-1).rung === rung));
     }
-    // It begins at the base rung, which depends on the first, rough measurement of the rates.
-    await until("the small screen has its best rung", () => screen.of("played").at(-1).rung === "medium");
     assert.equal((await fetch(`${edge.url}net/${show.link.slice(-64)}/3/start`)).status, 200);
 
     await show.endEvent();
@@ -72,5 +72,5 @@ test("viewers and HTTP streams at an edge get any rung, and change it without a 
       assert.deepEqual(rungsOf(stream.segments, origin), ["small", "large", "medium"]);
     }
     assert.deepEqual(rungsOf(playedBy(zapper), origin), ["small", "large", "medium"]);
-    assert.ok(!rungsOf(playedBy(screen), origin).includes("large"));
+    assert.deepEqual(rungsOf(playedBy(screen), origin), ["medium"]);
   }));
