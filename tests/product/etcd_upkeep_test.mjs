@@ -1,5 +1,6 @@
 // A pair keeps working with an etcd that has its default settings, or that forgets a login.
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { describe, it } from "node:test";
 
 import { Api, PNG } from "./api.mjs";
@@ -21,6 +22,24 @@ describe("etcd", { concurrency: true }, () => {
 
       await until("the first revisions are gone", async () => /compacted/.test((await ask("range", { key, revision: 1 })).message));
       assert.equal((await ask("range", { key, revision: 1500 })).kvs[0].value, value);
+    }));
+
+  it("is locked by the guide's commands, and a pair then fails over", () =>
+    Show.of(async (show) => {
+      const guide = readFileSync(new URL("../../docs/standby.md", import.meta.url), "utf8");
+      const pair = new Pair(show);
+      pair.startEtcd();
+      await until("etcd answers", async () => (await fetch(`${pair.etcdUrl}/health`)).ok);
+      const env = { PATH: process.env.PATH, ETCDCTL_ENDPOINTS: pair.etcdUrl, ROOT_PASSWORD: "one", MIXCAST_ETCD_PASSWORD: "another" };
+      await succeeds(show.run("sh", ["-ec", guide.match(/^ +etcdctl .*$/gm).join("\n")], { env }));
+      const stranger = await fetch(`${pair.etcdUrl}/v3/kv/put`, { method: "POST", body: JSON.stringify({ key: btoa("/mixcast/x"), value: btoa("x") }) });
+      assert.ok(!stranger.ok);
+
+      await pair.open(...guide.match(/--etcd-user \w+/)[0].split(" "), "--etcd-password", env.MIXCAST_ETCD_PASSWORD);
+      const [acting, standby] = await pair.settled();
+      await acting.stop("SIGKILL");
+      await until("the standby confirms a change", () => new Api(standby.control).ok("PATCH", "page", { title: "Final" }));
+      await pair.plays();
     }));
 
   it("takes a poster after the login for posters has expired", () =>
