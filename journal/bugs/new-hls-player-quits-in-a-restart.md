@@ -6,6 +6,6 @@
 
 **Cause.** It is a cost of [refusing new players a stale playlist](cut-off-edge-answered-200.md). A server that hears no tracker holds their request for only 2 s.
 
-**Fix.** The request is held for 30 s.
+**Fix.** The request is held for 30 s. That left the restarted origin's own site, which refused players for the 3 s until it had three chunks. Any server now holds such a request while video comes in.
 
-**Test.** `tests/relay/page_site_test.cpp` checks the hold.
+**Test.** `product.hls_restart` starts a player each second of a restart, at a relay, a sole edge and the origin.

@@ -14,6 +14,8 @@ constexpr std::size_t kMostPlayers = 100'000;
 constexpr std::size_t kMostPrograms = 64;
 // By then, a server that the player has left holds its seat no more.
 constexpr Duration kSeatWait = tracking::kSeatLease + 5s;
+constexpr Duration kVideoFlows = 2s;
+constexpr Duration kFirstChunks = 15s;
 
 http::Response refusal(Flaw flaw) { return {.status = 403, .body = fmt::format("{}\n", reason_for(flaw))}; }
 http::Response unavailable(std::string_view why) { return {.status = 503, .body = fmt::format("{}\n", why)}; }
@@ -27,11 +29,6 @@ http::Response held(http::Response response, Duration longest, Duration recheck 
 
 http::Response no_issuer() {
   return held(unavailable("this relay has not joined, or its own ticket is not a relay's"), 2s);
-}
-
-http::Response answer_with(const std::optional<std::string>& playlist) {
-  if (!playlist) return unavailable("no video yet");
-  return {.type = "application/vnd.apple.mpegurl", .body = *playlist};
 }
 
 std::string_view file_of(std::string_view path) { return path.substr(path.rfind('/') + 1); }
@@ -48,6 +45,7 @@ void HlsSite::show(const ViewerEvent& event) {
 }
 
 void HlsSite::add(Instant now, const Body& piece) {
+  last_video_ = piece.header().size != 0 ? now : kLongAgo;
   if (piece.rung() == kWholeStream && piece.header().size == 0) end_ = piece.header().id;
   ladder_.add(now, piece);
   ladder_.join(hls_);
@@ -155,15 +153,21 @@ http::Response HlsSite::serve_playlist(Instant now, std::string_view name, const
   const auto known = players_.find(listener);
   if (known == players_.end() || known->second <= now) {
     if (ladder_.is_on() ? !ladder_.is_playlist(name) : stream != &hls_) return http::not_found();
-    if (ladder_.is_on() && stream == &hls_) return answer_with(ladder_.playlist(name));
+    if (ladder_.is_on() && stream == &hls_) return answer_with(now, ladder_.playlist(name));
   }
-  if (!stream->is_playable()) return answer_with(std::nullopt);
+  if (!stream->is_playable()) return answer_with(now, std::nullopt);
   if (known != players_.end() || players_.size() < kMostPlayers)
     players_[listener] = now + HlsSessions::kIdle + stream->target();
   // Some players give up at a refusal, so they wait until the new video fills a playlist.
   if (stream->is_in_doubt())
     return {.status = 503, .body = "no video yet\n", .hold = 5 * stream->target(), .recheck = 250ms};
-  return answer_with(stream->playlist());
+  return answer_with(now, stream->playlist());
+}
+
+// After a restart, players come back before the first three chunks are made.
+http::Response HlsSite::answer_with(Instant now, const std::optional<std::string>& playlist) const {
+  if (playlist) return {.type = "application/vnd.apple.mpegurl", .body = *playlist};
+  return held(unavailable("no video yet"), now - last_video_ < kVideoFlows ? kFirstChunks : 0s);
 }
 
 }  // namespace mixcast

@@ -40,6 +40,7 @@ class HlsSite {
   [[nodiscard]] http::Response serve(Instant now, std::string_view name, const http::Request& request);
   [[nodiscard]] http::Response serve_playlist(Instant now, std::string_view name,
                                               const http::Request& request);
+  [[nodiscard]] http::Response answer_with(Instant now, const std::optional<std::string>& playlist) const;
   // Null if no stream has that folder.
   [[nodiscard]] const Hls* stream_at(std::string_view path) const;
 
@@ -52,6 +53,7 @@ class HlsSite {
   std::map<std::tuple<Address, std::string, std::size_t>, Instant> players_;
   Instant swept_ = kLongAgo;
   Instant last_served_ = kLongAgo;
+  Instant last_video_ = kLongAgo;
   EntryRule entry_;
   std::optional<Key> sessions_issuer_;
   SeatCheck holds_;
