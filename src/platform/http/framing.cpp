@@ -51,6 +51,7 @@ std::optional<RequestHead> parse_head(std::string_view text) {
                   .fetch_dest = request["Sec-Fetch-Dest"],
                   .authorization = request["Authorization"]},
       .agent = request.count("CDN-Loop") > 0 ? "" : request["User-Agent"],
+      .websocket_key = beast::iequals(request["Upgrade"], "websocket") ? request["Sec-WebSocket-Key"] : "",
       // nginx adds no field, but asks in HTTP/1.0.
       .is_proxied = request.version() < 11 ||
                     request.count("Via") + request.count("Forwarded") + request.count("X-Forwarded-For") > 0,

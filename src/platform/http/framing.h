@@ -16,6 +16,7 @@ struct RequestHead {
   std::multimap<std::string, std::string> fields;
   std::optional<Address> forwarded_for;  // The last in X-Forwarded-For, which the nearest proxy has written.
   std::string agent;
+  std::string websocket_key;  // If it asks for a WebSocket.
   bool is_proxied = false;
   bool keep_alive = false;
   bool has_body = false;

@@ -8,6 +8,7 @@
 #include "platform/http/chunk_queue.h"
 #include "platform/http/guard.h"
 #include "platform/http/tls.h"
+#include "platform/http/websocket.h"
 
 namespace mixcast::http {
 namespace {
@@ -207,8 +208,12 @@ Task Worker::converse(std::shared_ptr<Connection> connection) {
     const bool more = head->keep_alive && !response.stream;
     const bool has_body = head->request.method != "HEAD";
     const std::string_view body = has_body ? body_of(response) : "";
-    if (response.stream && has_body)
-      co_return co_await serve_stream(connection, response, format_head(response, headers, more));
+    if (response.stream && has_body) {
+      const bool is_websocket = !head->websocket_key.empty();
+      std::string text =
+          is_websocket ? websocket::acceptance(head->websocket_key) : format_head(response, headers, more);
+      co_return co_await serve_stream(connection, response, std::move(text), is_websocket);
+    }
     co_await write(*connection, format_head(response, headers, more), body, response);
     if (!more) co_return;
   }
@@ -287,20 +292,28 @@ Task Worker::wait_for_bulk_turn(Connection& connection, std::size_t bytes) {
   --service_.bulk_waiters;
 }
 
-Task Worker::serve_stream(std::shared_ptr<Connection> connection, const Response& response,
-                          std::string head) {
+Task Worker::serve_stream(std::shared_ptr<Connection> connection, const Response& response, std::string head,
+                          bool is_websocket) {
   const auto queue = std::make_shared<ChunkQueue>(connection);
-  queue->send(std::make_shared<const Bytes>(head.begin(), head.end()));
+  if (!is_websocket) queue->send(std::make_shared<const Bytes>(head.begin(), head.end()));
   {
     const std::scoped_lock lock{service_.turn};
     response.stream(queue);
   }
-  while (const auto chunk = co_await queue->take()) {
+  if (is_websocket) {
+    connection->set_deadline(steady_now() + kChunkLimit);
+    co_await connection->write(asio::buffer(head));
+    connection->set_deadline(kNever);
+    asio::co_spawn(context_, websocket::close_at_first_word(connection), asio::detached);
+  }
+  while (auto chunk = co_await queue->take()) {
+    if (is_websocket) chunk = websocket::message(*chunk);
     connection->set_deadline(steady_now() + kChunkLimit);
     co_await connection->write(asio::buffer(*chunk));
     bytes_sent_ += chunk->size();
     connection->set_deadline(kNever);
   }
+  if (is_websocket) connection->close();
 }
 
 }  // namespace mixcast::http

@@ -51,7 +51,8 @@ class Worker {
   Response respond(Request request);
   Task write(Connection& connection, std::string head, std::string_view body, const Response& response);
   Task wait_for_bulk_turn(Connection& connection, std::size_t bytes);
-  Task serve_stream(std::shared_ptr<Connection> connection, const Response& response, std::string head);
+  Task serve_stream(std::shared_ptr<Connection> connection, const Response& response, std::string head,
+                    bool is_websocket);
 
   Service& service_;
   FairTable<Connection*> places_;
