@@ -186,10 +186,9 @@ test("a page that loses UDP in mid-event goes on through `broadcast`'s web serve
     await untilLive(page, DELAY_MS);
   }));
 
-test("the folder for a web host is under 1 MB compressed, with the viewer's code whole or in parts", () => {
+test("the folder for a web host is under 1.5 MB compressed, and under 1 MB with the viewer's code only whole or only in parts", () => {
   const paths = [FOLDER, join(FOLDER, "player")].flatMap((folder) => readdirSync(folder).filter((name) => name.includes(".")).map((name) => join(folder, name)));
-  for (const otherForm of [/\/part-[^/]+$/, /\/(worker\.js|viewer\.wasm)$/]) {
-    const sizes = paths.filter((path) => !otherForm.test(path)).map((path) => gzipSync(readFileSync(path)).length);
-    assert.ok(sizes.reduce((sum, size) => sum + size) < 1e6);
-  }
+  const sizeOf = (some) => some.reduce((sum, path) => sum + gzipSync(readFileSync(path)).length, 0);
+  assert.ok(sizeOf(paths) < 1.5e6, `${sizeOf(paths)} bytes`);
+  for (const otherForm of [/\/part-[^/]+$/, /\/(worker\.js|viewer\.wasm)$/]) assert.ok(sizeOf(paths.filter((path) => !otherForm.test(path))) < 1e6);
 });
