@@ -163,6 +163,7 @@ test("a timestamp that steps back a little costs no picture, and one that begins
 function speakerIn(context, trailS) {
   const [contexts, navigator] = [[], { audioSession: { type: "auto" } }];
   Object.defineProperty(globalThis, "navigator", { value: navigator, configurable: true });
+  context.mock.method(performance, "now", () => 1000);
   globalThis.GainNode = class { connect() {} };
   globalThis.AudioContext = class {
     constructor({ sampleRate }) { contexts.push(Object.assign(this, { sampleRate, state: "running", currentTime: 5, outputLatency: 0.2 })); }
@@ -182,6 +183,12 @@ test("Safari is asked to play in silent mode, and a click brings audio back afte
   assert.equal(speaker.blocked, true);
   speaker.unblock();
   assert.deepEqual([speaker.blocked, contexts[0].close.mock.callCount()], [false, 1]);
+});
+
+test("an output timestamp that runs ahead of the page's clock is not believed", (context) => {
+  const { speaker, contexts } = speakerIn(context, 0.2);
+  contexts[0].getOutputTimestamp = () => ({ contextTime: 4.8, performanceTime: 6000 });
+  assert.equal(Math.round(speaker.earliest), 1200);
 });
 
 test("a loudspeaker's latency counts once, whether or not the browser's timestamp includes it", (context) => {

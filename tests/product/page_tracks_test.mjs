@@ -39,9 +39,8 @@ async function playInPage(segments) {
   const send = ({ id, at, bytes }) => stream?.enqueue(Object.assign(bytes.slice(), { id, sentMs: performance.now(), ageMs: 500 + performance.now() - at }));
   const open = () => new ReadableStream({ start: (own) => ((stream = own), recent.forEach(send)) });
   const player = new LivePlayer(document.querySelector("div"), open, {});
-  const video = document.querySelector("video");
+  let video;
   const count = () => video?.requestVideoFrameCallback(() => ((second.shown += video.style.visibility !== "hidden"), count()));
-  count();
   const began = performance.now();
   for (const [id, { dueMs, key, bytes }] of segments.entries()) {
     await new Promise((resolve) => setTimeout(resolve, began + dueMs - performance.now()));
@@ -49,13 +48,15 @@ async function playInPage(segments) {
     recent = [...(key ? [] : recent), { id, at: performance.now(), bytes: Uint8Array.from(atob(bytes), (letter) => letter.charCodeAt(0)) }];
     await Promise.resolve(recent.at(-1)).then(send).catch(() => {}); // The player has cancelled that stream.
     player.steer();
+    if (video !== (video = document.querySelector("video"))) count();
     second.heard ||= video?.webkitAudioDecodedByteCount > audioBytes;
     audioBytes = video?.webkitAudioDecodedByteCount;
   }
   return { seconds, decoded, says: document.querySelector("#no-sound:not([hidden])")?.textContent };
 }
 
-async function play(show, webCodecs, segments) {
+// `script` runs before the page's own.
+async function play(show, webCodecs, segments, script = "") {
   const server = createServer(({ url }, answer) => {
     const path = [new URL(`../../web${url}`, import.meta.url), `${process.env.MIXCAST_BUILD}/watch-page${url}`].find(existsSync);
     if (url.endsWith(".js")) answer.writeHead(200, { "Content-Type": "text/javascript" }).end(readFileSync(path));
@@ -66,6 +67,7 @@ async function play(show, webCodecs, segments) {
   const page = await (await launchChromium(show, null, { args: ["--autoplay-policy=no-user-gesture-required"] })).newPage();
   if (!webCodecs) await page.addInitScript(() => delete window.VideoDecoder);
   await page.addInitScript(() => (navigator.wakeLock.request = async (type) => (window.lock = { type, released: false, release: () => (window.lock.released = true) })));
+  if (script) await page.addInitScript(script);
   await page.goto(`http://${show.origin}:${server.address().port}/`);
   return { page, ...(await page.evaluate(playInPage, segments)) };
 }
@@ -97,4 +99,47 @@ test("changes of size and level drop no picture, and the screen is kept on only 
     assert.deepEqual(decoded.slice(0, 91), [...[320, 640, 480].flatMap((width) => Array(30).fill(width)), 320]);
     assert.deepEqual(await page.evaluate(() => [window.lock.type, window.lock.released]), ["screen", false]);
     await until("the lock is released", () => page.evaluate(() => window.lock.released));
+  }));
+
+// Runs in the page. Its decoder is a microsecond off, and puts pictures out in the order in which it got them, as early Safari 26 may.
+function decodeAsSafari() {
+  window.drawn = [];
+  const { drawImage } = CanvasRenderingContext2D.prototype;
+  CanvasRenderingContext2D.prototype.drawImage = function (frame, ...rest) {
+    window.drawn.push(frame.timestamp);
+    drawImage.call(this, frame, ...rest);
+  };
+  window.VideoDecoder = class extends VideoDecoder {
+    constructor({ output, error }) {
+      const [order, ready] = [[], new Map()];
+      const take = (frame) => {
+        ready.set(frame.timestamp, new VideoFrame(frame, { timestamp: frame.timestamp + 1 }));
+        frame.close();
+        while (ready.has(order[0])) output(ready.get(order.shift()));
+      };
+      super({ output: take, error });
+      this.order = order;
+    }
+
+    decode(chunk) {
+      this.order.push(chunk.timestamp);
+      super.decode(chunk);
+    }
+  };
+}
+
+test("pictures that come out of order and with inexact times are drawn in order", () =>
+  Show.of(async (show) => {
+    const { program, frames } = clip("320x180", 4, "-an -bf 1 -b_strategy 0");
+    const { page } = await play(show, true, segmentsOf(program, frames), decodeAsSafari);
+    const drawn = await page.evaluate(() => window.drawn);
+    assert.ok(drawn.length > 30 && drawn.every((time, i) => !(time <= drawn[i - 1])), String(drawn));
+    assert.ok(drawn.some((time, i) => time - drawn[i - 1] < 40_000 && drawn[i + 1] - time < 40_000), "B-frames are drawn too");
+  }));
+
+test("a decoder that puts out nothing gives way to Media Source", () =>
+  Show.of(async (show) => {
+    const { program, frames } = clip("320x180", 8, "-c:a aac");
+    const { seconds } = await play(show, true, segmentsOf(program, frames), "VideoDecoder.prototype.decode = () => {}");
+    assert.ok(seconds[7].shown > 10, JSON.stringify(seconds));
   }));

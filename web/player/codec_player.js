@@ -2,7 +2,7 @@
 
 import { PlayoutClock } from "./clock.js";
 import { FrameReader } from "./frame_reader.js";
-import { playsAudio } from "./media_source.js";
+import { playsAudio, playsVideo } from "./media_source.js";
 import { Speaker } from "./speaker.js";
 import { PictureTrack, SoundTrack } from "./tracks.js";
 
@@ -47,6 +47,7 @@ class Run {
     const now = performance.now();
     this.clock.advance(now);
     this.#guarded(() => Object.values(this.#tracks).forEach((track) => track.advance(now)));
+    if (this.picture.hasMuteDecoder && !document.hidden && playsVideo()) this.error ??= new UnsupportedStream();
   }
 
   close() {

@@ -2,6 +2,7 @@
 
 import { storage } from "../storage.js";
 import { CHOICES, LISTS, showList } from "./menu.js";
+import { fillsScreenOnlyWithVideo } from "./quirks.js";
 
 const IDLE_AFTER_MS = 3000;
 const VOLUME_STEP = 0.05;
@@ -132,7 +133,7 @@ export class Controls {
     };
     this.#screen.addEventListener("click", ({ target, detail: byPointer }) => {
       clicks[target.closest("button")?.id]?.();
-      if (this.#blocked) this.#onChange(); // Any click allows sound.
+      this.#onChange(); // Any click allows sound.
       if (!target.closest("#settings, .menu")) this.#showMenu(false);
       if (byPointer && !target.closest("label:has(select)")) this.#screen.focus({ preventScroll: true }); // Or the space bar would press that button again.
     });
@@ -172,6 +173,7 @@ export class Controls {
   #toggleFullScreen() {
     if (document.fullscreenElement) document.exitFullscreen();
     else if (document.fullscreenEnabled) this.#screen.requestFullscreen();
+    else this.#screen.querySelector("video")?.webkitEnterFullscreen?.();
   }
 
   #nextCaptions() {
@@ -207,7 +209,7 @@ export class Controls {
     toggle("pause", this.paused, ["Pause (K)", "Play (K)"]);
     toggle("mute", this.#silent, ["Mute (M)", "Unmute (M)"]);
     toggle("full-screen", Boolean(document.fullscreenElement), ["Full screen (F)", "Exit full screen (F)"]);
-    this.#part("full-screen").hidden = !document.fullscreenEnabled;
+    this.#part("full-screen").hidden = !document.fullscreenEnabled && !fillsScreenOnlyWithVideo();
     this.#part("volume").value = this.#silent ? 0 : this.volume;
     this.#part("steady").checked = this.steady;
     this.#part("unmute").hidden = this.paused || this.muted || !(this.#invitesClick || (this.#available && this.#blocked));

@@ -7,6 +7,7 @@ import { FrameReader } from "./frame_reader.js";
 import { isOverdue, OLDEST_MS } from "./gate.js";
 import { releasePicturesAtResize } from "./held_pictures.js";
 import { loadMpegts, playsAudio, playsVideo } from "./media_source.js";
+import { stumblesAtNewRate } from "./quirks.js";
 import { Remuxer } from "./remuxer.js";
 import { slackFor } from "./slack.js";
 import { VideoPlayer } from "./video_player.js";
@@ -18,6 +19,8 @@ const HURRY_RATE = 1.15;
 const DAWDLE_BELOW_S = 0.15;
 const DAWDLE_RATE = 0.88; // The viewer slows down by up to a tenth.
 const SLACK_SHARE = 0.5; // All marks rise by this share of the slack. The least buffer covers the rest.
+// A browser that must keep its pace has a longer buffer, as far as the promise leaves room. If that runs out, the picture waits once until it is full.
+const LEAD = { mostS: 0.8, emptyS: 0.12, mostDelayS: 5.2 };
 const STUCK_MS = 1500;
 const HELD_BACK_S = 0.1; // mpegts.js keeps the newest frames until the next ones come.
 const FRAME_S = 0.02;
@@ -131,6 +134,7 @@ export class MsePlayer extends VideoPlayer {
   #position = 0;
   #movedAt = 0;
   #levels = []; // Of the buffer, lately.
+  #keepsPace = stumblesAtNewRate();
 
   constructor(open, audience) {
     super();
@@ -154,6 +158,11 @@ export class MsePlayer extends VideoPlayer {
     this.#run = null;
   }
 
+  setReserve(seconds) {
+    if (this.#keepsPace && this.started && seconds > this.reserveS + LEAD.mostS) this.wait(true);
+    super.setReserve(seconds);
+  }
+
   steer() {
     if (!loadMpegts()) return;
     if (this.#run) this.#run.frames.reserveMs = 1000 * this.reserveS;
@@ -164,6 +173,7 @@ export class MsePlayer extends VideoPlayer {
     this.#stopIfOverdue();
     if (!this.#run || this.#run.over || this.#stuck()) this.#open();
     else if (!this.started) this.#begin();
+    else if (this.waits) this.wait(this.bufferS < this.#cushionS);
     else if (!this.element.paused) this.#chase();
   }
 
@@ -177,9 +187,14 @@ export class MsePlayer extends VideoPlayer {
     return isOverdue(this.#run.bornAt - 1000 * (this.bufferS + HELD_BACK_S));
   }
 
+  // What the buffer's marks begin at.
+  get #cushionS() {
+    return Math.max(this.reserveS, this.#keepsPace ? Math.min(LEAD.mostS, LEAD.mostDelayS - this.#run.delayMs / 1000) : 0);
+  }
+
   // All of the buffer's marks shrink when the viewer's delay leaves little room.
   get #scale() {
-    const roomS = (OLDEST_MS - this.#run.delayMs) / 1000 - this.reserveS - 2 * HELD_BACK_S;
+    const roomS = (OLDEST_MS - this.#run.delayMs) / 1000 - this.#cushionS - 2 * HELD_BACK_S;
     return Math.max(0.25, Math.min(roomS / JUMP_ABOVE_S, 1));
   }
 
@@ -190,11 +205,11 @@ export class MsePlayer extends VideoPlayer {
     const { showFromS } = this.#run;
     if (video.currentTime >= showFromS && video.currentTime >= video.buffered.start(0) - FRAME_S && !this.#overdue) {
       this.#showOnceWound(this.#run);
-      this.start();
+      this.start(this.#keepsPace && this.bufferS < this.#cushionS);
       return this.#watchAge(this.#run);
     }
     const endS = video.buffered.end(video.buffered.length - 1);
-    const aimS = Math.max(showFromS + FRAME_S, video.buffered.start(0), endS - this.reserveS - TARGET_BUFFER_S * this.#scale);
+    const aimS = Math.max(showFromS + FRAME_S, video.buffered.start(0), endS - this.#cushionS - TARGET_BUFFER_S * this.#scale);
     if (aimS > video.currentTime && aimS < endS) video.currentTime = aimS;
   }
 
@@ -227,8 +242,9 @@ export class MsePlayer extends VideoPlayer {
   #chase() {
     const video = this.element;
     if (video.seeking) return;
-    const spareS = (this.#leastBufferS() - Math.max(this.reserveS, this.#slackS)) / this.#scale;
+    const spareS = (this.#leastBufferS() - Math.max(this.#cushionS, this.#slackS)) / this.#scale;
     if (spareS > JUMP_ABOVE_S) this.#jump((spareS - TARGET_BUFFER_S) * this.#scale);
+    else if (this.#keepsPace) this.wait(this.bufferS < Math.min(LEAD.emptyS, this.#cushionS));
     else if (spareS > HURRY_ABOVE_S) video.playbackRate = HURRY_RATE;
     else if (spareS < DAWDLE_BELOW_S) video.playbackRate = DAWDLE_RATE;
     else if (spareS < TARGET_BUFFER_S === video.playbackRate > 1) video.playbackRate = 1;

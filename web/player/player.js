@@ -7,6 +7,7 @@ import { Cues } from "./cues.js";
 import { Gate } from "./gate.js";
 import { captionOffers, languageOffers, qualityOffers } from "./menu.js";
 import { MsePlayer } from "./mse_player.js";
+import { crashesInWebCodecs, fillsScreenOnlyWithVideo } from "./quirks.js";
 import { ScreenWakeLock } from "./wake_lock.js";
 import { maxHeightFor, ScreenNeeds } from "./wish.js";
 
@@ -17,6 +18,8 @@ const MOST_STEADY_DELAY_MS = 5200;
 const RESERVE_STEP_MS = 500;
 const SOUND_START_MS = 500; // Sound that is allowed also looks blocked while its device opens.
 const UNPLAYABLE_AFTER_MS = 8000; // Of video that came, and gave no picture.
+
+const prefersWebCodecs = () => CodecPlayer.available() && !crashesInWebCodecs() && !(fillsScreenOnlyWithVideo() && MsePlayer.available());
 
 export class LivePlayer {
   controls;
@@ -139,7 +142,7 @@ export class LivePlayer {
   }
 
   // Goes on with another kind of player, by default the best for the viewer's stream.
-  use(player = CodecPlayer.available() ? new CodecPlayer(this.#open, this.#audience) : new MsePlayer(this.#open, this.#audience)) {
+  use(player = prefersWebCodecs() ? new CodecPlayer(this.#open, this.#audience) : new MsePlayer(this.#open, this.#audience)) {
     this.#player?.close();
     this.#player?.element.replaceWith(player.element);
     this.#player = player;

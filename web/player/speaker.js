@@ -4,6 +4,7 @@ import { stretch } from "./stretch.js";
 
 const STRETCH_ABOVE_MS = 8; // Over half of stretch()'s largest step, so that it settles.
 const RESYNC_ABOVE_MS = { late: 40, early: 120 }; // Waiting leaves a hole, so sound that is early is stretched for longer.
+const FARTHEST_AHEAD_MS = 100; // Of a true output timestamp. One WebKit's runs at double speed.
 const SLOW_DEVICE_S = 0.06; // Less latency than this goes unnoticed.
 
 export class Speaker {
@@ -87,7 +88,8 @@ export class Speaker {
     const { contextTime, performanceTime } = this.#context.getOutputTimestamp();
     const { currentTime, outputLatency = 0 } = this.#context;
     const omittedS = outputLatency > SLOW_DEVICE_S && currentTime - contextTime < outputLatency / 2 ? outputLatency : 0;
-    return performanceTime + (contextS - contextTime + omittedS) * 1000;
+    const now = performance.now();
+    return (performanceTime > now + FARTHEST_AHEAD_MS ? now : performanceTime) + (contextS - contextTime + omittedS) * 1000;
   }
 
   #append(channels, sampleRate) {

@@ -8,6 +8,10 @@ const DECODE_AHEAD_MS = 100;
 const CANVAS_TO_SCREEN_MS = 20; // A refresh, and the wait for it.
 const MAX_DECODE_MS = 100;
 const MAX_UNDECODED = 15; // Beyond this the machine is too slow, and drops what is left at each keyframe.
+const TIMESTAMP_ERROR_US = 500; // Safari's are at times off by one.
+const FORGOTTEN_US = 1e6; // A picture that the decoder has passed by so much will not come. Safari may put them out of order.
+// A decoder that has taken so many pictures over so long, and put out none, never will. H.264 holds back at most 16.
+const MUTE_DECODER = { pictures: 20, ms: 3000 };
 // Sound's margin is for decoding and the speaker's own error. A busy machine needs more, so each hole in the sound
 // widens it, and it narrows again by a step a minute.
 const SOUND_MARGIN_MS = { least: 15, step: 15, most: 120 };
@@ -29,7 +33,8 @@ export class PictureTrack {
   #decoding = new Map(); // By timestamp.
   #decoded = [];
   #decodeMs = 5;
-  #spentPts = -Infinity; // The latest of a repeated picture. Pictures come out of order.
+  #owed = { pictures: 0, since: Infinity }; // Since the decoder's last output.
+  #spentPts = -Infinity; // The latest of a picture that was drawn or is repeated. Pictures come out of order.
   shownAt = -Infinity;
   shownPts = NaN;
   onShown; // Is called after each picture.
@@ -43,6 +48,10 @@ export class PictureTrack {
 
   get idle() {
     return !this.#waiting.length && !this.#decoded.length;
+  }
+
+  get hasMuteDecoder() {
+    return this.#owed.pictures > MUTE_DECODER.pictures && this.#owed.until - this.#owed.since > MUTE_DECODER.ms;
   }
 
   add(now, picture) {
@@ -70,6 +79,7 @@ export class PictureTrack {
     if (!this.#sequence) return;
     const timestamp = Math.round(pts * 1000);
     this.#decoding.set(timestamp, { pts, arrived, bornAt, expected: now + pts - dts });
+    this.#owed = { pictures: this.#owed.pictures + 1, since: Math.min(this.#owed.since, now), until: now };
     this.#decoder.decode(new EncodedVideoChunk({ type: key ? "key" : "delta", timestamp, data }));
   }
 
@@ -88,12 +98,15 @@ export class PictureTrack {
 
   #take(frame) {
     const now = performance.now();
-    const picture = this.#decoding.get(frame.timestamp);
-    for (const timestamp of this.#decoding.keys()) if (timestamp <= frame.timestamp) this.#decoding.delete(timestamp);
+    const nearest = [...this.#decoding.keys()].find((timestamp) => Math.abs(timestamp - frame.timestamp) < TIMESTAMP_ERROR_US);
+    const picture = this.#decoding.get(nearest);
+    for (const timestamp of this.#decoding.keys()) if (timestamp === nearest || timestamp < frame.timestamp - FORGOTTEN_US) this.#decoding.delete(timestamp);
+    this.#owed = { pictures: 0, since: Infinity };
     if (!picture) return frame.close();
     const tookMs = Math.max(0, Math.min(now - picture.expected, MAX_DECODE_MS));
     if (!this.#decoder.decodeQueueSize) this.#decodeMs = smooth(this.#decodeMs, tookMs);
     this.#decoded.push({ ...picture, frame });
+    this.#decoded.sort((a, b) => a.pts - b.pts);
     this.advance(now);
   }
 
@@ -102,7 +115,7 @@ export class PictureTrack {
     if (this.#canvas.width !== width || this.#canvas.height !== height) Object.assign(this.#canvas, { width, height });
     this.#canvas.getContext("2d", { alpha: false }).drawImage(frame, 0, 0, width, height);
     this.heldMs = smooth(this.heldMs, now + CANVAS_TO_SCREEN_MS - arrived);
-    [this.shownAt, this.shownPts] = [now, pts];
+    [this.shownAt, this.shownPts, this.#spentPts] = [now, pts, pts];
     this.onShown?.();
   }
 }

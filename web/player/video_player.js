@@ -6,6 +6,7 @@ const PAUSED_AFTER_MS = 300; // A browser that refuses sound pauses too, but the
 export class VideoPlayer {
   element = Object.assign(document.createElement("video"), { playsInline: true });
   started = false;
+  waits = false; // It has paused itself, to fill its buffer.
   reserveS = 0;
   onPause; // Called with true or false when the browser pauses or resumes by itself, as for a media key.
   #movedAt = -Infinity;
@@ -42,7 +43,7 @@ export class VideoPlayer {
   // An iPhone ignores `volume`.
   setVolume(volume) {
     Object.assign(this.element, { volume, muted: volume === 0 });
-    if (this.started) this.#play(); // Unmuting without a click pauses it.
+    if (this.started && !this.waits) this.#play(); // Unmuting without a click pauses it.
   }
 
   setReserve(seconds) {
@@ -50,9 +51,15 @@ export class VideoPlayer {
   }
 
   // Plays a new source.
-  start() {
-    [this.started, this.#movedAt] = [true, -Infinity];
-    this.#play();
+  start(waits = false) {
+    [this.started, this.waits, this.#movedAt] = [true, waits, -Infinity];
+    if (!waits) this.#play();
+  }
+
+  wait(waits) {
+    if (waits) this.element.pause();
+    else if (this.waits) this.#play();
+    this.waits = waits;
   }
 
   // Keeps the last picture. The next steer() begins afresh, at live.
@@ -80,7 +87,7 @@ export class VideoPlayer {
   // A browser may pause a hidden, silent video to save power. That is not the fan's wish.
   #tellIfPaused() {
     const video = this.element;
-    const isPaused = () => this.started && video.paused && !video.ended && !video.error && !(document.hidden && video.muted);
+    const isPaused = () => this.started && !this.waits && video.paused && !video.ended && !video.error && !(document.hidden && video.muted);
     setTimeout(() => isPaused() && this.onPause(true), PAUSED_AFTER_MS);
   }
 }
