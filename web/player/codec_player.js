@@ -118,6 +118,10 @@ export class CodecPlayer {
     return performance.now() - this.#run?.picture.shownAt < STILL_AFTER_MS;
   }
 
+  get hasPicture() {
+    return this.#run?.picture.shownAt > -Infinity;
+  }
+
   get bufferS() {
     return (this.#run?.picture.heldMs ?? 0) / 1000;
   }

@@ -17,6 +17,7 @@ const LONGEST_STEP_MS = { back: 500, forward: 2000 };
 const PICTURE_SPAN_MS = 250;
 // How far audio's timestamps may lie from those of the pictures that come with it, as far as the age of 6 s leaves room.
 const SKEW_MS = { least: 700, most: 3500, margin: 700 };
+const SLIDE_MS = { least: 900, most: 11_000 }; // As in HLS, a picture may stand for 10 s.
 const LONGEST_BATCH_MS = 1200; // A muxer may gather audio for up to a second.
 
 const isJump = (/** @type {number} */ step) => step < -LONGEST_STEP_MS.back || step > LONGEST_STEP_MS.forward;
@@ -28,6 +29,8 @@ export class FrameReader {
   reserveMs = 0;
   /** Whether the last segment was of a ladder's rung without video. */
   audioOnly = false;
+  /** How many pictures in a row have come after the one before had stood for a while. */
+  slides = 0;
   /** Of the latest frame of audio. */
   soundPts = NaN;
   #audience;
@@ -43,6 +46,7 @@ export class FrameReader {
   /** The last picture's birth, and how far audio's timestamps have gone on since. */
   #sincePicture = { bornAt: NaN, soundMs: 0 };
   #lastSoundPts = NaN; // As it came.
+  #soundAt = -Infinity; // When audio last came.
 
   /**
    * @param {(format: string) => boolean} canPlay Audio in other formats is left out.
@@ -66,6 +70,11 @@ export class FrameReader {
   /** Whether audio has been coming without pictures, in a rung that should have them. */
   get picturesStopped() {
     return this.#picturesPaused && !this.audioOnly && this.#sincePicture.soundMs > LONGEST_STEP_MS.forward;
+  }
+
+  /** Whether the last picture is meant to stand: audio goes on, and the one before it stood too. */
+  get holdsSlide() {
+    return this.slides > 0 && this.#sincePicture.soundMs < SLIDE_MS.most && uptime() - this.#soundAt < LONGEST_BATCH_MS;
   }
 
   /** @param {Uint8Array & {repeated: boolean, bornAt: number, audioOnly?: boolean}} segment As from gate.js. */
@@ -94,7 +103,8 @@ export class FrameReader {
     this.broken ||= isJump(step) || (this.#picturesPaused && !frame.repeated && Math.abs(frame.dts - this.soundPts) > OLDEST_MS);
     if (step <= 0) frame.dts = this.#lastDts + 1;
     frame.pts = Math.max(frame.pts, frame.dts);
-    if (Number.isNaN(step)) this.#heardAtDts = frame.dts;
+    this.#heardAtDts = Number.isNaN(step) ? frame.dts : Math.min(this.#heardAtDts + this.#sincePicture.soundMs, frame.dts);
+    this.slides = this.picturesStopped || step > SLIDE_MS.least ? this.slides + 1 : 0;
     [this.#lastDts, this.#picturesPaused, this.#sincePicture] = [frame.dts, false, { bornAt: frame.bornAt ?? 0, soundMs: 0 }];
     this.#audience.onPicture?.(frame);
     return !this.broken;
@@ -115,7 +125,7 @@ export class FrameReader {
     if (Math.abs(skew) < SKEW_MS.least / 2) this.#soundShiftMs = 0;
     else if (Math.abs(skew + this.#soundShiftMs) > most) this.#soundShiftMs = -skew;
     this.soundPts = sound.pts += this.#soundShiftMs;
-    this.#heardAtDts = this.#lastDts;
+    [this.#heardAtDts, this.#soundAt] = [this.#lastDts, uptime()];
     return true;
   }
 

@@ -7,10 +7,12 @@ import { FrameReader } from "./frame_reader.js";
 import { isOverdue, OLDEST_MS } from "./gate.js";
 import { releasePicturesAtResize } from "./held_pictures.js";
 import { loadMpegts, playsAudio, playsVideo } from "./media_source.js";
+import { playerOf } from "./mpegts_player.js";
 import { stumblesAtNewRate } from "./quirks.js";
 import { Remuxer } from "./remuxer.js";
 import { slackFor } from "./slack.js";
-import { VideoPlayer } from "./video_player.js";
+import { Still } from "./still.js";
+import { STILL_AFTER_MS, VideoPlayer } from "./video_player.js";
 
 const TARGET_BUFFER_S = 0.25;
 const HURRY_ABOVE_S = 0.4; // Play a little faster until the buffer is back at its target,
@@ -21,12 +23,15 @@ const DAWDLE_RATE = 0.88; // The viewer slows down by up to a tenth.
 const SLACK_SHARE = 0.5; // All marks rise by this share of the slack. The least buffer covers the rest.
 // A browser that must keep its pace has a longer buffer, as far as the promise leaves room. If that runs out, the picture waits once until it is full.
 const LEAD = { mostS: 0.8, emptyS: 0.12, mostDelayS: 5.2 };
+const SAFARI_SEEK_S = { least: 1.05, start: 0.1 }; // There, mpegts.js turns any earlier seek into one to the start.
 const STUCK_MS = 1500;
 const HELD_BACK_S = 0.1; // mpegts.js keeps the newest frames until the next ones come.
 const FRAME_S = 0.02;
 const SURELY_WOUND_S = 0.3; // For a browser that does not say which picture it has.
 // The buffer ends where the sound does, and a muxer may send that in batches. So only what is left between two is spare.
 const LONGEST_BATCH_S = 1;
+// So many pictures, at most so far apart, are video again and no slides.
+const FLUENT = { pictures: 3, stepMs: 500 };
 
 // One stream, and where on the <video>'s timeline it may be shown.
 //
@@ -38,7 +43,8 @@ class Run {
   #leastMs = Infinity; // The earliest timestamp, which mpegts.js makes the timeline's zero.
   #spentMs = -Infinity; // The last of what is repeated or too old.
   #lastDts = NaN;
-  #awaitsKeyframe = false; // Since the pictures stopped.
+  #fluent = -Infinity; // Pictures that have come close together, since a keyframe.
+  pictures = []; // From the last keyframe but one on, while they are not played.
   keyStepMs = 0; // From the picture before the last keyframe to that.
   frames;
   expectsAudio;
@@ -84,8 +90,17 @@ class Run {
   #reviewTracks(frames, repeated) {
     const hears = !repeated && frames.some(({ kind }) => kind === "sound");
     if (hears || this.frames.silent) this.expectsAudio = hears;
-    this.#awaitsKeyframe = this.frames.picturesStopped || (this.#awaitsKeyframe && !frames.some(({ key }) => key));
-    if (!repeated) this.expectsVideo = !this.#awaitsKeyframe;
+    if (!this.expectsVideo) for (const frame of frames) if (frame.kind === "picture") this.#keep(frame);
+    if (this.frames.picturesStopped) this.#fluent = -Infinity;
+    const areRare = this.expectsVideo ? this.frames.picturesStopped || this.frames.slides > 1 : this.#fluent < FLUENT.pictures;
+    if (!repeated) this.expectsVideo = !areRare || !this.expectsAudio;
+  }
+
+  #keep(picture) {
+    const isClose = picture.dts - this.pictures.at(-1)?.dts <= FLUENT.stepMs;
+    this.#fluent = isClose ? this.#fluent + 1 : -Infinity;
+    if (picture.key) [this.pictures, this.#fluent] = [this.pictures.slice(this.pictures.findLastIndex(({ key }) => key)), Math.max(this.#fluent, 1)];
+    if (picture.key || this.pictures.length > 0) this.pictures.push(picture);
   }
 
   #note({ kind, key, pts, dts = pts, repeated, bornAt }) {
@@ -94,34 +109,6 @@ class Run {
     this.#leastMs = Math.min(this.#leastMs, dts);
     if (repeated || isOverdue(bornAt)) this.#spentMs = Math.max(this.#spentMs, pts);
   }
-}
-
-// What mpegts.js wants in place of a URL.
-function loaderOf(open, run) {
-  return class extends mpegts.BaseLoader {
-    #reader = null;
-
-    async open() {
-      this._status = mpegts.LoaderStatus.kBuffering;
-      let total = 0;
-      try {
-        this.#reader = (await open()).getReader();
-        for (let chunk; this.isWorking() && !run.over && (chunk = (await this.#reader.read()).value); ) {
-          const bytes = run.remux(chunk);
-          if (this.isWorking() && bytes.length) this._onDataArrival(bytes.buffer, total, (total += bytes.length));
-        }
-      } catch {
-        // To the player, a stream that fails has ended.
-      }
-      if (this.isWorking()) this._onComplete(0, total - 1);
-      this.abort();
-    }
-
-    abort() {
-      this._status = mpegts.LoaderStatus.kComplete;
-      this.#reader?.cancel().catch(() => {});
-    }
-  };
 }
 
 export class MsePlayer extends VideoPlayer {
@@ -134,6 +121,7 @@ export class MsePlayer extends VideoPlayer {
   #position = 0;
   #movedAt = 0;
   #levels = []; // Of the buffer, lately.
+  #still = new Still(this.element);
   #keepsPace = stumblesAtNewRate();
 
   constructor(open, audience) {
@@ -146,6 +134,18 @@ export class MsePlayer extends VideoPlayer {
 
   get frames() {
     return this.#run?.frames;
+  }
+
+  get hasPicture() {
+    return this.started && this.#still.size !== null && !this.element.style.visibility;
+  }
+
+  get showing() {
+    return super.showing || (this.hasPicture && performance.now() - this.#still.shownAt < STILL_AFTER_MS);
+  }
+
+  get size() {
+    return this.#still.size ?? super.size;
   }
 
   get shownPts() {
@@ -171,6 +171,8 @@ export class MsePlayer extends VideoPlayer {
       this.#movedAt = performance.now();
     }
     this.#stopIfOverdue();
+    if (this.#run?.expectsVideo) this.#still.clear();
+    else if (this.#run?.pictures.length) this.#still.show(this.#run.frames.program.video, this.#run.pictures, this.shownPts);
     if (!this.#run || this.#run.over || this.#stuck()) this.#open();
     else if (!this.started) this.#begin();
     else if (this.waits) this.wait(this.bufferS < this.#cushionS);
@@ -209,7 +211,8 @@ export class MsePlayer extends VideoPlayer {
       return this.#watchAge(this.#run);
     }
     const endS = video.buffered.end(video.buffered.length - 1);
-    const aimS = Math.max(showFromS + FRAME_S, video.buffered.start(0), endS - this.#cushionS - TARGET_BUFFER_S * this.#scale);
+    const leastS = this.#keepsPace && showFromS > SAFARI_SEEK_S.start ? SAFARI_SEEK_S.least : 0;
+    const aimS = Math.max(leastS, showFromS + FRAME_S, video.buffered.start(0), endS - this.#cushionS - TARGET_BUFFER_S * this.#scale);
     if (aimS > video.currentTime && aimS < endS) video.currentTime = aimS;
   }
 
@@ -267,23 +270,12 @@ export class MsePlayer extends VideoPlayer {
 
   // The stream ends at every break, so a decoder never meets one. Each is opened afresh.
   #open() {
-    mpegts.LoggingControl.enableAll = false;
     const run = new Run(this.#run ?? {}, this.#audience);
     this.stop();
     this.#source?.destroy();
     this.element.style.visibility = "hidden";
     this.#run = run;
-    this.#source = mpegts.createPlayer(
-      { type: "mpegts", isLive: true, url: "live.ts" },
-      {
-        customLoader: loaderOf(this.#openStream, run),
-        enableStashBuffer: false,
-        lazyLoad: false,
-        autoCleanupSourceBuffer: true,
-        autoCleanupMaxBackwardDuration: 30,
-        autoCleanupMinBackwardDuration: 15,
-      },
-    );
+    this.#source = playerOf(this.#openStream, run);
     for (const event of [mpegts.Events.LOADING_COMPLETE, mpegts.Events.ERROR]) {
       this.#source.on(event, () => (run.over = true));
     }

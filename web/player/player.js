@@ -85,7 +85,7 @@ export class LivePlayer {
   }
 
   get showing() {
-    return this.#player.showing;
+    return this.#player.showing || Boolean(this.#player.hasPicture && this.#player.frames.holdsSlide);
   }
 
   // How long after the viewer has played a picture it is on the screen.

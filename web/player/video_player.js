@@ -1,6 +1,6 @@
 // What the players that show a <video> have in common.
 
-const STILL_AFTER_MS = 1100;
+export const STILL_AFTER_MS = 1100;
 const PAUSED_AFTER_MS = 300; // A browser that refuses sound pauses too, but then we play on without.
 
 export class VideoPlayer {
