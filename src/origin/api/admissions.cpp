@@ -1,33 +1,11 @@
 #include "origin/api/admissions.h"
 
-#include <sstream>
-
 #include "base/crypto/hex.h"
 
 namespace mixcast::api {
 namespace {
 
 constexpr Duration kClockDoubt = 2s;
-
-struct Admission {
-  Path file;
-  EventTime time;
-  std::string digest;
-};
-
-Result<std::vector<Admission>> list_admissions(const Path& folder) {
-  std::vector<Admission> all;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry{folder, error}, end; entry != end; entry.increment(error)) {
-    std::istringstream name{entry->path().filename()};
-    std::int64_t us = 0;
-    if (std::string digest; (name >> us).ignore() >> digest && us >> 60 == 0)
-      all.push_back({entry->path(), EventTime{us * 1us}, digest});
-  }
-  if (error && error != std::errc::no_such_file_or_directory)
-    return fail("cannot read {}: {}", folder.string(), error.message());
-  return all;
-}
 
 EventTime by_wall_clock(Instant time) { return wall_clock() - (host_now() - time); }
 
@@ -42,7 +20,7 @@ bool is_stored(const Ledger& blamed, const Path& data) {
 Result<Ledger> Admissions::judge(const Snapshot& now, const Ledger& events, Duration clock_offset) const {
   Ledger found;
   if (now.lacks_key) return found;
-  const auto all = list_admissions(folder());
+  const auto all = list_admissions(data_);
   if (!all) return fail("{}", all.error());
   for (const auto& [file, time, digest] : *all) {
     bool is_settled = now.current_at > kLongAgo;
@@ -59,17 +37,6 @@ Result<Ledger> Admissions::judge(const Snapshot& now, const Ledger& events, Dura
     if (is_settled) ::unlink(file.c_str());
   }
   return found;
-}
-
-// A server that is in touch settles one sooner.
-Result<std::vector<EventTime>> Admissions::unsettled() const {
-  return list_admissions(folder()).map([](const std::vector<Admission>& all) {
-    std::vector<EventTime> times;
-    for (const Admission& each : all) {
-      if (std::chrono::abs(wall_clock() - each.time) > kClockDoubt) times.push_back(each.time);
-    }
-    return times;
-  });
 }
 
 // A server that had missed an End too may have stored that video in the event before.

@@ -1,23 +1,21 @@
 #pragma once
 
 #include "origin/api/settings_store.h"
+#include "origin/archive/admitted.h"
 #include "origin/archive/ledger.h"
 
 namespace mixcast::api {
 
 // The encoders that a server with partners has admitted, while etcd has yet to tell whether their key was
-// still valid. For each, mixcast-ingest leaves an empty file named MICROSECONDS-SHA256, by the wall clock and
-// the key.
+// still valid.
 class Admissions {
  public:
   explicit Admissions(Path data) : data_(std::move(data)) {}
 
-  [[nodiscard]] Path folder() const { return data_ / "admitted"; }
+  [[nodiscard]] Path folder() const { return admitted_in(data_); }
   // Gives `old_key` for each event in which one came after its key had been replaced. Its file stays until
   // the ledger on the disk says so. `clock_offset` is the event clock less the wall clock.
   [[nodiscard]] Result<Ledger> judge(const Snapshot& now, const Ledger& events, Duration clock_offset) const;
-  // When those came that have yet to be judged.
-  [[nodiscard]] Result<std::vector<EventTime>> unsettled() const;
   // When the key changes: etcd still had the last one then, whatever a partner's clock says.
   void note_old_key_held(Instant at) { old_key_held_at_ = at; }
 

@@ -1,7 +1,7 @@
 #include "origin/export/ledger_words.h"
 
 #include "media/skew.h"
-#include "origin/api/admissions.h"
+#include "origin/archive/admitted.h"
 #include "origin/archive/missed_ends.h"
 #include "origin/export/excerpt.h"
 
@@ -10,7 +10,7 @@ namespace mixcast {
 std::set<std::string> name_old_keys(const Path& folder, std::span<const Clip> playlist,
                                     const Catalog& catalog) {
   // Before the ledger, which has the verdict before an admission is removed.
-  const auto admitted = api::Admissions{folder}.unsettled();
+  const auto admitted = list_admissions(folder);
   if (!admitted) return {admitted.error()};
   const auto ledger = read_ledger(folder);
   if (!ledger) return {ledger.error()};
@@ -27,8 +27,10 @@ std::set<std::string> name_old_keys(const Path& folder, std::span<const Clip> pl
                     "that had missed the change",
                     event));
   }
-  for (const EventTime time : *admitted) {
-    if (playlist.empty() || time > playlist.back().born + kUsualSkew ||
+  for (const auto& [file, time, digest] : *admitted) {
+    // A server that is in touch judges it within that time.
+    const bool is_new = std::chrono::abs(wall_clock() - time) <= 2s;
+    if (is_new || playlist.empty() || time > playlist.back().born + kUsualSkew ||
         catalog.ended_between(time, playlist.front().born))
       continue;
     named.insert(

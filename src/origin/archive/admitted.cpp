@@ -1,0 +1,22 @@
+#include "origin/archive/admitted.h"
+
+#include <sstream>
+
+namespace mixcast {
+
+Result<std::vector<Admission>> list_admissions(const Path& data) {
+  const Path folder = admitted_in(data);
+  std::vector<Admission> all;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry{folder, error}, end; entry != end; entry.increment(error)) {
+    std::istringstream name{entry->path().filename()};
+    std::int64_t us = 0;
+    if (std::string digest; (name >> us).ignore() >> digest && us >> 60 == 0)
+      all.push_back({entry->path(), EventTime{us * 1us}, digest});
+  }
+  if (error && error != std::errc::no_such_file_or_directory)
+    return fail("cannot read {}: {}", folder.string(), error.message());
+  return all;
+}
+
+}  // namespace mixcast
