@@ -32,3 +32,5 @@ Such a keyframe resets no decoder, so one drops what has a lower picture order c
 `recording.OddEncoders.AnEnlargedOpeningLeavesNoMore…` decodes as strictly. **Still open:** a strict decoder also fails at an open GOP with a B-pyramid, as it did without an opening.
 
 **Cost.** Such an export needs FFmpeg with x264 or x265, also for a `.ts`. Without it, it writes the rest and fails.
+
+**Since replaced** by [one rule for all that cannot be copied](../encoding-anew.md).

@@ -17,3 +17,5 @@ Both splices then lie at keyframes, where a rung can change.
 
 **Still open.** The check of the last fixes found that this can take the standby's spoiled pictures, if both servers lose a datagram within a few keyframe intervals.
 Some such exports failed before, and now exit 0. The fix stays, since a single loss is commoner, and it mends most of those.
+
+**Since replaced** by [transcoding the source again](../encoding-anew.md), which mends all of these.

@@ -11,3 +11,5 @@
 **Test.** `join.RungCut.RungsThatResumeApartKeepEveryPictureThatAired`. It also showed the fault after a transcoder's crash, and where both rungs resume behind the seam.
 
 **Wrong guess.** The message pointed to the audio, whose cuts were all exact.
+
+**Since replaced** by [transcoding the source again](../encoding-anew.md).

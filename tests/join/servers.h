@@ -15,6 +15,7 @@ class Servers {
     Bytes stream;
     bool named = false;  // It has said that something is unproved, or lost.
     bool fails = false;  // A loss on the encoder's way only gets a warning.
+    std::vector<Segment> clips;
   };
 
   // One that never publishes.
@@ -91,6 +92,7 @@ class Servers {
     joiner::Stitcher stitcher{stamps, read, [&](const Segment& clip) {
                                 result.stream.insert(result.stream.end(), clip.media.begin(),
                                                      clip.media.end());
+                                result.clips.push_back(clip);
                                 return Result<>{};
                               }};
     for (std::size_t at = 0; at <= list.clips.size(); ++at) {

@@ -75,12 +75,36 @@ TEST(ExportedSound, TablesFollowOpusThatChangesItsChannels) {
   const std::vector connections{opus(2), opus(6)};
   const std::vector<Bytes> sent = descriptors_of_sound(join({connections[0], connections[1]}));
   EXPECT_EQ(descriptors_of_sound(Exported{event_of(connections)}.file), sent);
+}
 
-  const Scratch scratch;
-  ASSERT_EQ(past::export_site(event_of(connections), scratch / "site"), Omissions{});
-  const Bytes playlist = contents(scratch / "site/r0/live.m3u8");
-  EXPECT_THAT((std::string{playlist.begin(), playlist.end()}), ::testing::HasSubstr("DISCONTINUITY\n"));
-  EXPECT_EQ(descriptors_of_sound(contents(scratch / "site/r0/6.ts")), std::vector<Bytes>{sent.back()});
+TEST(ExportedSound, ASiteHasAacOfWhatBrowsersCannotPlay) {
+  // A tone in the second of each three seconds.
+  const auto sent = [](const std::string& codec) {
+    return encoder({48}, {"fra"},
+                   "-af aeval='sin(3000*t)/2*between(t\\,1\\,2)':c=same -b:a 192k -c:a " + codec);
+  };
+  const Bytes ac3 = sent("ac3 -ac 6");
+  for (const std::vector<Bytes>& connections : {std::vector{ac3, without(ac3, kSoundPid, 5, 25)},
+                                                {sent("libopus -ac 2"), sent("libopus -ac 6")},
+                                                {sent("aac"), sent("eac3")},
+                                                {sent("aac -mpegts_flags latm"), sent("mp2 -ar 44100")}}) {
+    const Scratch scratch;
+    ASSERT_EQ(past::export_site(event_of(connections), scratch / "site"), Omissions{});
+    for (const int first : {1, 4}) {
+      const auto chunk = [&](int number) {
+        return contents(scratch / fmt::format("site/r0/{}.ts", first + number));
+      };
+      const Bytes part = join({chunk(0), chunk(1), chunk(2)});
+      const Bytes said = filter(
+          "ffprobe -v error -select_streams a -show_entries stream=codec_name:stream_tags -of flat -", part);
+      EXPECT_THAT((std::string{said.begin(), said.end()}), ::testing::ContainsRegex("\"aac\".*\"fra\""));
+      const Bytes samples = filter("ffmpeg -v error -xerror -i - -ac 1 -ar 4000 -f u8 -", part);
+      const auto is_loud = [](int sample) { return std::abs(sample - 128) > 8; };
+      EXPECT_NEAR(std::ranges::find_if(samples, is_loud) - samples.begin(), 4000, 400) << first;
+      EXPECT_NEAR(std::find_if(samples.rbegin(), samples.rend(), is_loud).base() - samples.begin(), 8000, 400)
+          << first;
+    }
+  }
 }
 
 }  // namespace

@@ -33,26 +33,70 @@ Bytes two_rungs_and_two_sounds(const std::string& programs) {
       encoder({96, 48}, {"eng", "eng"}));
 }
 
-TEST(OddEncoders, ACutFromOpenGopsIsWhole) {
-  const std::vector<Cut> cuts =
-      cuts_of(encoder({48}, {"eng"}, "-x264opts open-gop=1:b-adapt=0:bframes=3:keyint=24"));
+// It fails at any flaw in the stream, as Chromium does.
+Bytes decoded(const Bytes& file) {
+  return filter(
+      "ffmpeg -v error -xerror -err_detect explode -i /dev/stdin -map 0:v:0 -noautoscale -fps_mode "
+      "passthrough "
+      "-pix_fmt gray -f rawvideo -",
+      file);
+}
+
+// Each picture by itself, so that one in the wrong place shows.
+void expect_near(ByteView got, ByteView sent, std::size_t picture, std::size_t most_error) {
+  ASSERT_EQ(got.size() / picture, sent.size() / picture);
+  for (std::size_t at = 0; at < got.size(); at += picture) {
+    std::size_t error = 0;
+    for (std::size_t i = at; i < at + picture; ++i) error += std::abs(got[i] - sent[i]);
+    EXPECT_LT(error, most_error * picture) << at / picture;
+  }
+}
+
+TEST(OddEncoders, ACutFromOpenGopsDecodesFromItsKeyframeOn) {
+  constexpr std::size_t kPicture = std::size_t{64} * 48;
+  const Bytes whole = encoder({48}, {"eng"}, "-x264opts open-gop=1:b-adapt=0:bframes=3:keyint=24");
+  const std::vector<Cut> cuts = cuts_of(whole);
   const auto second = std::ranges::find(cuts.begin() + 1, cuts.end(), true, &Cut::keyframe);
-  EXPECT_EQ(probe_mp4(bytes_of(std::span{second, cuts.end()}), "nb_frames"),
-            fmt::format("{}\n", cuts.end() - second));
+  const Bytes cut = bytes_of(std::span{second, cuts.end()});
+  const Bytes sent = decoded(whole);
+  const Scratch scratch;
+  ASSERT_EQ(export_recording(event_of({cut, whole}), scratch / "all.mp4"), Omissions{});
+  const Bytes got = decoded(contents(scratch / "all.mp4"));
+  ASSERT_EQ(got.size() / kPicture, 51 + 75);
+  expect_near(ByteView{got}.first(51 * kPicture), ByteView{sent}.last(51 * kPicture), kPicture, 3);
+  EXPECT_TRUE(std::ranges::equal(ByteView{got}.last(sent.size()), sent)) << "an IDR picture is copied again";
+  EXPECT_TRUE(pictures_of(Exported{event_of({cut})}.file) == pictures_of(cut))
+      << "a .ts has the encoder's bytes";
+}
+
+TEST(OddEncoders, AFileShowsEachPictureInItsShapeThoughThePixelsChangeTheirs) {
+  for (const std::string codec :
+       {"libx264", "libx265 -x265-params log-level=none:pools=none:open-gop=0", "mpeg2video"}) {
+    SCOPED_TRACE(codec);
+    const auto sent = [&](const char* shape) {
+      return encoder({48}, {"eng"}, fmt::format("-c:v {} -aspect {}", codec, shape));
+    };
+    const Scratch scratch;
+    for (const char* name : {"all.mp4", "all.mkv"}) {
+      ASSERT_EQ(export_recording(event_of({sent("16:9"), sent("4:3"), sent("4:3")}), scratch / name),
+                Omissions{});
+      const Bytes said = filter(
+          "ffprobe -v error -select_streams v -show_entries frame=width,sample_aspect_ratio "
+          "-of csv=p=0 /dev/stdin | grep : | cut -d, -f1,2 | uniq -c | xargs",
+          contents(scratch / name));
+      EXPECT_EQ((std::string{said.begin(), said.end()}), "75 86,1:1 150 64,1:1\n") << name;
+    }
+  }
 }
 
 TEST(OddEncoders, TheLastPictureLastsAsLongAsTheOthers) {
   EXPECT_EQ(probe_mp4(encoder({48}, {}, "-vf fps=60 -bf 0"), "avg_frame_rate"), "60/1\n");
 }
 
+enum class Rest { kCopied, kEncodedAnew };
+
 // The highest rung lacks all before its second keyframe.
-void expect_every_picture(const std::string& flags, const std::string& decoder_flags = "") {
-  const auto decoded = [&](const Bytes& file) {
-    return filter("ffmpeg -v error -xerror " + decoder_flags +
-                      " -i /dev/stdin -map 0:v:0 -noautoscale -fps_mode passthrough "
-                      "-pix_fmt gray -f rawvideo -",
-                  file);
-  };
+void expect_every_picture(const std::string& flags, Rest rest) {
   constexpr std::size_t kPicture = std::size_t{64} * 96;
   const Bytes whole = encoder({96, 48}, {"eng"}, flags);
   std::vector<AccessUnit> top = read_units(whole);
@@ -67,8 +111,11 @@ void expect_every_picture(const std::string& flags, const std::string& decoder_f
     ASSERT_EQ(export_recording(event_of({late}), scratch / name).value(), Omissions{});
     const Bytes got = decoded(contents(scratch / name));
     ASSERT_EQ(got.size(), 75 * kPicture);
-    EXPECT_TRUE(std::ranges::equal(ByteView{got}.subspan(enlarged * kPicture),
-                                   ByteView{sent}.subspan(enlarged * kPicture)));
+    expect_near(ByteView{got}.subspan(enlarged * kPicture), ByteView{sent}.subspan(enlarged * kPicture),
+                kPicture, 3);
+    EXPECT_EQ(std::ranges::equal(ByteView{got}.subspan(enlarged * kPicture),
+                                 ByteView{sent}.subspan(enlarged * kPicture)),
+              rest == Rest::kCopied);
     std::size_t error = 0;
     for (std::size_t i = 0; i < enlarged * kPicture; ++i) error += std::abs(got[i] - sent[i]);
     EXPECT_LT(error, 10 * enlarged * kPicture);
@@ -78,26 +125,23 @@ void expect_every_picture(const std::string& flags, const std::string& decoder_f
 TEST(OddEncoders, AFileHasEveryPictureAtFullSizeThoughTheHighestRungBeginsASecondLate) {
   for (const char* flags : {"", "-bf 0 -profile:v baseline", "-g:v:1 50",
                             "-c:v libx265 -x265-params log-level=none:pools=none:open-gop=0:scenecut=0"})
-    expect_every_picture(flags);
+    expect_every_picture(flags, Rest::kCopied);
 }
 
 TEST(OddEncoders, AFileHasEveryPictureThoughTheHighestRungBeginsLateAtAnOpenGop) {
   for (const char* more : {"-g 12", "-g 24", "-g 32", "-g 24 -b-pyramid 0", "-g 24 -flags:v:0 +ildct",
                            "-g 24 -pix_fmt yuv444p10"})
-    expect_every_picture(fmt::format("-x264opts open-gop=1:b-adapt=0:bframes=3 {}", more));
+    expect_every_picture(fmt::format("-x264opts open-gop=1:b-adapt=0:bframes=3 {}", more),
+                         Rest::kEncodedAnew);
   expect_every_picture(
-      "-g 24 -c:v libx265 -x265-params log-level=none:pools=none:scenecut=0:b-adapt=0:bframes=3");
+      "-g 24 -c:v libx265 -x265-params log-level=none:pools=none:scenecut=0:b-adapt=0:bframes=3",
+      Rest::kEncodedAnew);
 }
 
-// Chromium decodes as strictly.
-TEST(OddEncoders, AnEnlargedOpeningLeavesNoMoreReferenceFramesThanTheHighestRungAllows) {
-  expect_every_picture("-x264opts open-gop=1:b-adapt=0:bframes=3 -g 24 -b-pyramid 0 -preset veryfast",
-                       "-err_detect explode");
-}
-
-TEST(OddEncoders, AFileHasEveryPictureThoughTheHighestRungOfMpeg2BeginsLate) {
-  for (const char* more : {"", "-g 24 -bf 2", "-g 24 -bf 2 -flags +cgop"})
-    expect_every_picture(fmt::format("-c:v mpeg2video -sc_threshold 1000000000 {}", more));
+TEST(OddEncoders, AFileHasEveryPictureThoughTheHighestRungOfAnOlderCodecBeginsLate) {
+  for (const char* more : {"", "-g 24 -bf 2", "-g 24 -bf 2 -flags +cgop", "-c:v mpeg4"})
+    expect_every_picture(fmt::format("-c:v mpeg2video -sc_threshold 1000000000 {}", more),
+                         Rest::kEncodedAnew);
 }
 
 TEST(OddEncoders, AnEnlargedOpeningSpoilsNothingOfTheHighestRung) {

@@ -63,4 +63,11 @@ Result<Fd> scratch_file_beside(const Path& neighbor) {
   return file;
 }
 
+std::string path_of(const Fd& file) { return fmt::format("/proc/{}/fd/{}", getpid(), file.get()); }
+
+std::string text_of(const Fd& file) {
+  const Bytes bytes = read_file(path_of(file), SIZE_MAX).value_or(Bytes{});
+  return {bytes.begin(), bytes.end()};
+}
+
 }  // namespace mixcast

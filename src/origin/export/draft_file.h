@@ -24,5 +24,8 @@ class DraftFile {
 
 // A file without a name in the same folder, gone with its descriptor.
 Result<Fd> scratch_file_beside(const Path& neighbor);
+// By which another process can open it.
+std::string path_of(const Fd& file);
+std::string text_of(const Fd& file);
 
 }  // namespace mixcast

@@ -21,14 +21,6 @@ namespace {
 using Words = std::vector<std::string>;
 using Track = Remux::Track;
 
-// By which another process can open it.
-std::string path_of(const Fd& file) { return fmt::format("/proc/{}/fd/{}", getpid(), file.get()); }
-
-std::string text_of(const Fd& file) {
-  const Bytes bytes = read_file(path_of(file), SIZE_MAX).value_or(Bytes{});
-  return {bytes.begin(), bytes.end()};
-}
-
 // The errors in FFmpeg's log. Its codecs and formats name themselves in front of the level, and may complain
 // of a stream that comes through whole. The program itself speaks only of what has failed.
 struct Complaints {
@@ -341,6 +333,8 @@ Result<Omissions> export_recording(const StreamPlayer& play, const Path& file, R
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
   order.keeps_data = file.extension() == ".ts";
+  order.needs = {.is_strict = !order.keeps_data, .one_shape = !order.keeps_data};
+  order.neighbor = file;
   return plan_export(play, file, order).and_then([&](const Remux& remux) {
     return Export{remux, file}.run();
   });

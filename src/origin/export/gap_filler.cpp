@@ -117,7 +117,7 @@ Result<> GapFiller::fill_before(const Remux::Unit& unit, Sound& sound) {
 
 Result<> GapFiller::write_silence(std::size_t track, std::int64_t time) {
   Sound& sound = sounds_[track];
-  Remux::Unit unit{.track = track, .shift = time, .silence_of = sound.stream};
+  Remux::Unit unit{.track = track, .shift = time, .made_for = sound.stream};
   unit.bytes = sound.silence->frame;
   sound.last = time;
   sound.end = time + sound.silence->ticks;

@@ -3,12 +3,10 @@
 #include <fmt/format.h>
 
 #include "media/rung_label.h"
+#include "origin/join/transcoded_rung.h"
 
 namespace mixcast {
 namespace {
-
-// Before ladders had labels, only this PID of its first rung told that the transcoder had made one.
-constexpr int kUnlabelledRungPid = 0x1e00;
 
 // A stretch in which the tables list the same videos.
 class Era {
@@ -23,8 +21,7 @@ class Era {
   [[nodiscard]] std::pair<Lineup, std::vector<std::size_t>> lineup_at(const PictureGroup& group,
                                                                       const RungNamer& namer) const {
     Lineup lineup{.names = labelled_rungs(videos_)};
-    lineup.is_transcoded =
-        !lineup.names.empty() || (videos_.size() > 1 && videos_[1].pid == kUnlabelledRungPid);
+    lineup.is_transcoded = joiner::is_transcoded(videos_);
     if (lineup.names.empty() && videos_.size() > 1 && namer) lineup.names = namer(group.born);
     const auto height = [&](std::size_t video) { return height_at(video, group); };
     if (lineup.is_transcoded && lineup.names.size() != videos_.size()) {

@@ -91,7 +91,8 @@ std::vector<Reel::Lack> Reel::lacks() const {
     if (!lineups_.roles[group].place || chosen_.contains(group)) continue;
     for (const std::int64_t time : groups_[group].times) {
       const std::ptrdiff_t next = std::ranges::lower_bound(own, time, {}, &Shown::time) - own.begin();
-      if (is_in_gap(own, next, steps[next], time)) others[next].push_back({time, &groups_[group]});
+      if (is_in_gap(own, next, steps[next], time) && !is_covered(time, time))
+        others[next].push_back({time, &groups_[group]});
     }
   }
   std::vector<Lack> lacks;
@@ -110,6 +111,18 @@ std::vector<Reel::Lack> Reel::lacks() const {
     lacks.push_back({shown[0].group->born, length, is_hole});
   }
   return lacks;
+}
+
+void Reel::cover(std::int64_t from, std::int64_t until) {
+  covered_[until] = from;
+  std::erase_if(chosen_, [&](std::size_t group) {
+    return from <= groups_[group].times.back() && groups_[group].begins() < until;
+  });
+}
+
+bool Reel::is_covered(std::int64_t first, std::int64_t last) const {
+  const auto next = covered_.upper_bound(first);
+  return next != covered_.end() && next->second <= last;
 }
 
 void Reel::add_stand_ins(std::size_t place, Where where) {
@@ -132,9 +145,9 @@ void Reel::add_stand_ins(std::size_t place, Where where) {
 
 std::set<std::size_t> Reel::earlier_opening() const {
   std::set<std::size_t> opening;
-  if (chosen_.empty()) return opening;
+  if (chosen_.empty() || is_covered(INT64_MIN, groups_[*chosen_.begin()].begins())) return opening;
   const auto start_of = [&](std::size_t group) {
-    return std::pair{groups_[group].times[groups_[group].leading], lineups_.roles[group].place};
+    return std::pair{groups_[group].begins(), lineups_.roles[group].place};
   };
   for (std::size_t group = 0; group < groups_.size(); ++group) {
     if (!lineups_.roles[group].place || chosen_.contains(group) ||
@@ -160,7 +173,8 @@ bool Reel::has_room_for(std::size_t group) const {
            groups_[one].times.back() < groups_[other].times.front();
   };
   const auto next = chosen_.lower_bound(group);
-  return (next == chosen_.end() || precedes(group, *next)) &&
+  return !is_covered(groups_[group].times.front(), groups_[group].times.back()) &&
+         (next == chosen_.end() || precedes(group, *next)) &&
          (next == chosen_.begin() || precedes(*std::prev(next), group));
 }
 

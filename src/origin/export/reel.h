@@ -20,6 +20,8 @@ class Reel {
 
   // Of its own pictures, by their timestamps.
   [[nodiscard]] std::vector<Lack> lacks() const;
+  // Pictures that are made anew take the place of all from then on, and before `until`.
+  void cover(std::int64_t from, std::int64_t until);
   // Where it has no video, the next lower rung than that place stands in, or else the next higher.
   void add_stand_ins(std::size_t place, Where where);
 
@@ -30,11 +32,13 @@ class Reel {
 
  private:
   [[nodiscard]] bool decodes(std::size_t group) const;
+  [[nodiscard]] bool is_covered(std::int64_t first, std::int64_t last) const;
   [[nodiscard]] bool has_room_for(std::size_t group) const;
 
   std::span<const PictureGroup> groups_;
   const Lineups& lineups_;
   std::set<std::size_t> chosen_;
+  std::map<std::int64_t, std::int64_t> covered_;  // From each end to its beginning.
 };
 
 }  // namespace mixcast

@@ -1,19 +1,19 @@
 #include "origin/export/remux.h"
 
-#include "origin/export/enlarger.h"
+#include "media/pes_writer.h"
 #include "origin/export/excerpt.h"
-#include "origin/export/open_gop.h"
 
 namespace mixcast {
 namespace {
 
 // An MP4's edit list counts whole milliseconds.
 constexpr std::int64_t kShortestPicture = kTsTicksPerSecond / 500;
+constexpr std::uint8_t kLanguageDescriptor = 0x0a;
 
 }  // namespace
 
 Result<Remux> Remux::plan(StreamPlayer play, const Order& order) {
-  Remux remux{std::move(play)};
+  Remux remux{std::move(play), order.neighbor};
   const auto ignore = [](Unit& /*unit*/) { return Result<>{}; };
   if (auto read = remux.split(remux.survey_, ignore); !read) return fail("{}", read.error());
   const Lineups lineups{remux.survey_.groups(), order.namer};
@@ -26,7 +26,7 @@ Result<Remux> Remux::plan(StreamPlayer play, const Order& order) {
     if (auto chosen = remux.choose_rungs(lineups, order); !chosen) return fail("{}", chosen.error());
     if (remux.tracks_.empty()) return fail("there is no video to export");
   }
-  if (order.rung.empty() && !order.every_rung) remux.choose_cameras(lineups);
+  if (order.rung.empty() && !order.every_rung) remux.choose_cameras(lineups, order);
   if (order.rung.empty()) remux.name_other_videos(lineups);
   remux.choose_sound_and_data(lineups, order);
   if (remux.tracks_.empty()) return fail("--rung: the recording has no audio");
@@ -49,30 +49,43 @@ Result<> Remux::split(Splitter& splitter, const std::function<Result<>(Unit&)>& 
 
 Result<> Remux::play(const Visitor& visit) const {
   std::vector<std::int64_t> written(tracks_.size());
-  std::span<const Unit> opening = opening_;
-  const auto route = [&](Unit& unit) -> Result<> {
-    for (; !opening.empty() && unit.group &&
-           (tracks_of_group_.contains(*unit.group) ||
-            opening[0].dts + opening[0].shift <= unit.dts + unit.shift);
-         opening = opening.subspan(1)) {
-      ++written[0];
-      if (auto visited = visit(opening[0]); !visited) return visited;
-    }
-    if (unit.group && replaced_.contains({*unit.group, unit.shown_at()})) return {};
-    const auto [first, end] =
-        unit.group ? tracks_of_group_.equal_range(*unit.group) : tracks_of_surveyed_.equal_range(unit.track);
-    for (const auto& [from, track] : std::ranges::subrange(first, end)) {
-      ++written[unit.track = track];
-      if (auto visited = visit(unit); !visited) return visited;
+  std::vector<std::size_t> remade(tracks_.size());
+  // Those that are next in that track, and are decoded by then.
+  const auto visit_remade = [&](std::size_t index, std::int64_t time) -> Result<> {
+    for (const Remade::Frame& frame : std::span{tracks_[index].remade}.subspan(remade[index])) {
+      if (frame.place != written[index] || frame.dts > time) break;
+      ++remade[index], ++written[index];
+      if (auto visited = remade_.read(frame, index, tracks_[index].stream).and_then(visit); !visited)
+        return visited;
     }
     return {};
   };
+  const auto visit_all_remade = [&](std::int64_t time) {
+    Result<> visited;
+    for (std::size_t index = 0; visited && index < tracks_.size(); ++index)
+      visited = visit_remade(index, time);
+    return visited;
+  };
+  const auto route = [&](Unit& unit) -> Result<> {
+    Result<> visited = unit.group && !unit.is_foreign ? visit_all_remade(unit.dts + unit.shift) : Result<>{};
+    const auto [first, end] =
+        unit.group ? tracks_of_group_.equal_range(*unit.group) : tracks_of_surveyed_.equal_range(unit.track);
+    for (const auto& [from, track] : std::ranges::subrange(first, end)) {
+      if (visited) visited = visit_remade(track, INT64_MAX);
+      ++written[unit.track = track];
+      if (visited) visited = visit(unit);
+    }
+    return visited;
+  };
   Splitter splitter = survey_.again();
-  return split(splitter, route).and_then([&]() -> Result<> {
-    if (std::ranges::equal(written, tracks_, {}, {}, &Track::units) && splitter.count() == survey_.count())
-      return {};
-    return fail("the archive changed during the export, which may succeed next time");
-  });
+  return split(splitter, route)
+      .and_then([&] { return visit_all_remade(INT64_MAX); })
+      .and_then([&]() -> Result<> {
+        if (std::ranges::equal(written, tracks_, {}, {}, &Track::units) &&
+            splitter.count() == survey_.count())
+          return {};
+        return fail("the archive changed during the export, which may succeed next time");
+      });
 }
 
 Result<> Remux::choose_rungs(const Lineups& lineups, const Order& order) {
@@ -83,74 +96,112 @@ Result<> Remux::choose_rungs(const Lineups& lineups, const Order& order) {
     Reel reel{survey_.groups(), lineups, [&](const Lineups::Role& role) {
                 return role.place && role.place == course.places[role.lineup];
               }};
+    Track track{.rung = course.name};
+    RemakePlanner planner{survey_, lineups, reel, order.needs, order.neighbor};
+    remake(planner.of_transcoded_rung(course), "the rung " + course.name, reel, track);
     // With every rung, no stored picture is left out, and another rung plays in each gap.
     name_lacks(reel, course.name, !takes_all);
-    if (reel.chosen().empty() && takes_all) continue;
+    if (reel.chosen().empty() && track.remade.empty() && takes_all) continue;
     if (order.rung.empty())
       reel.add_stand_ins(tracks_.size(), takes_all ? Reel::Where::kEverywhere : Reel::Where::kBehindOpening);
-    add_video(reel, course.name);
-    if (order.rung.empty() && !takes_all) add_opening(reel);
+    add_video(reel, std::move(track), lineups, order, order.rung.empty() && !takes_all);
   }
   return {};
 }
 
-void Remux::choose_cameras(const Lineups& lineups) {
+void Remux::choose_cameras(const Lineups& lineups, const Order& order) {
   std::set<std::size_t> cameras;
   for (const Lineups::Role& role : lineups.roles) {
     if (role.camera) cameras.insert(*role.camera);
   }
-  for (const std::size_t camera : cameras)
-    add_video({survey_.groups(), lineups, [&](const Lineups::Role& role) { return role.camera == camera; }},
-              "");
+  for (const std::size_t camera : cameras) {
+    Reel reel{survey_.groups(), lineups, [&](const Lineups::Role& role) { return role.camera == camera; }};
+    add_video(reel, {}, lineups, order, false);
+  }
 }
 
-void Remux::add_video(const Reel& reel, const std::string& rung) {
-  Track track{.rung = rung};
-  for (const std::size_t index : reel.chosen()) {
-    const PictureGroup& group = survey_.groups()[index];
-    const ElementaryStream stream = group.tables->videos()[group.video];
+Remade::Reader Remux::reader() const {
+  return [this](const std::function<Result<>(Unit&)>& visit) {
+    Splitter splitter = survey_.again();
+    return split(splitter, visit);
+  };
+}
+
+// If that fails, the track keeps what was stored.
+void Remux::remake(const Result<std::vector<Remake>>& remakes, const std::string& what, Reel& reel,
+                   Track& track) {
+  if (remakes && remakes->empty()) return;
+  const auto frames = remakes.and_then([&](const std::vector<Remake>& all) {
+    inform(fmt::format("{} cannot be copied in {} place(s), and is encoded anew there", what, all.size()));
+    return remade_.make_pictures(*remakes, survey_.groups(), reader());
+  });
+  if (!frames) return holes_.push_back(fmt::format("{} could not be encoded anew: {}", what, frames.error()));
+  remade_groups_.insert(reel.chosen().begin(), reel.chosen().end());
+  for (const Remake& each : *remakes) {
+    reel.cover(each.from, each.until);
+    if (const auto born = first_undecoded(each, survey_.groups(), *frames))
+      holes_.push_back(fmt::format("{} lacks pictures from {} on, which FFmpeg could not decode", what,
+                                   to_local_time(*born)));
+  }
+  std::ranges::copy(*frames, std::back_inserter(track.remade));
+  std::ranges::sort(track.remade, {}, &Remade::Frame::pts);
+}
+
+void Remux::add_video(Reel& reel, Track track, const Lineups& lineups, const Order& order,
+                      bool with_opening) {
+  RemakePlanner planner{survey_, lineups, reel, order.needs, order.neighbor};
+  remake(planner.of_unplayable(with_opening ? reel.earlier_opening() : std::set<std::size_t>{}), "the video",
+         reel, track);
+  std::int64_t last_dts = 0;
+  std::int64_t last_pts = 0;
+  const auto count = [&](const ElementaryStream& stream, EventTime born,
+                         std::span<const std::int64_t> times) {
     if (track.units == 0) track.stream = stream;
     if (!track.codec_change && stream.codec() != track.stream.codec())
-      track.codec_change = name_codec_change(track.stream, stream, group.born);
-    track.units += std::ssize(group.times);
+      track.codec_change = name_codec_change(track.stream, stream, born);
+    track.units += std::ssize(times);
+    for (const std::int64_t time : times)
+      track.shortest_picture = std::clamp(std::abs(time - std::exchange(last_pts, time)), kShortestPicture,
+                                          track.shortest_picture);
+  };
+  // They have no B-frames, but must be decoded before the next copied picture is.
+  auto frame = track.remade.begin();
+  const auto count_remade = [&](std::int64_t until, std::int64_t delay) {
+    for (; frame != track.remade.end() && frame->pts < until; ++frame, ++track.stamped) {
+      frame->place = track.units;
+      last_dts = frame->dts = std::min(std::max(frame->pts - delay, last_dts + 1), frame->pts);
+      count({.type = frame->stream_type}, survey_.groups()[*frame->group].born, {&frame->pts, 1});
+    }
+  };
+  for (const std::size_t index : reel.chosen()) {
+    const PictureGroup& group = survey_.groups()[index];
+    count_remade(group.begins(), group.delay);
+    count(group.tables->videos()[group.video], group.born, group.times);
     track.stamped += group.stamped;
-    for (std::size_t i = 1; i < group.times.size(); ++i)
-      track.shortest_picture =
-          std::clamp(group.times[i] - group.times[i - 1], kShortestPicture, track.shortest_picture);
+    last_dts = group.last_dts;
     tracks_of_group_.emplace(index, tracks_.size());
   }
+  count_remade(INT64_MAX, 0);
   if (track.units > 0) tracks_.push_back(std::move(track));
 }
 
-void Remux::add_opening(const Reel& reel) {
-  const std::set<std::size_t> groups = reel.earlier_opening();
-  if (groups.empty()) return;
-  std::size_t owed = 0;
-  for (const std::size_t group : groups) owed += survey_.groups()[group].times.size();
-  std::vector<Unit> pictures;
-  std::optional<Unit> first;
-  Splitter splitter = survey_.again();
-  std::ignore = split(splitter, [&](Unit& unit) -> Result<> {
-    if (groups.contains(unit.group.value_or(SIZE_MAX))) pictures.push_back(unit);
-    if (!first && unit.group == *reel.chosen().begin()) first = unit;
-    return first && pictures.size() == owed ? fail("the rest need not be read") : Result<>{};
-  });
-  if (first && !can_be_opened(*first)) return;
-  const std::size_t index = *reel.chosen().begin();
-  const PictureGroup& own = survey_.groups()[index];
-  const auto undecodable = std::span{own.times}.first(first && begins_open_gop(*first) ? own.leading : 0);
-  const std::int64_t until = own.times[undecodable.size()] - kShortestPicture;
-  if (!pictures.empty() && pictures.front().shown_at() >= until) return;
-  auto opening =
-      first && pictures.size() == owed ? enlarge(pictures, *first, until) : fail("it cannot be read");
-  if (!opening)
-    return holes_.push_back("the video from before the highest rung begins could not be enlarged: " +
-                            opening.error());
-  opening_ = std::move(*opening);
-  for (const std::int64_t time : undecodable) replaced_.emplace(index, time);
-  tracks_[0].units += std::ssize(opening_) - std::ssize(undecodable);
-  tracks_[0].stamped += std::ssize(opening_) - std::ssize(undecodable);
-  warnings_.push_back(fmt::format("the first {} pictures are a lower rung's, enlarged", opening_.size()));
+void Remux::remake_sound(std::size_t surveyed, Track& track) {
+  inform("browsers play only AAC in ADTS and MPEG audio from a site, so the sound is encoded anew");
+  auto frames = remade_.make_sound(surveyed, reader());
+  if (!frames) return holes_.push_back("the sound could not be encoded anew: " + frames.error());
+  Track anew{{.stream = {.type = frames->front().stream_type}, .pes_stream = PesPacket::kAudioStream}};
+  if (const std::string code = track.stream.language(); !code.empty()) {
+    anew.stream.descriptors = {kLanguageDescriptor, 4, 0};
+    anew.stream.descriptors.insert(anew.stream.descriptors.begin() + 2, code.begin(), code.end());
+  }
+  anew.first_unit = remade_.read(frames->front(), 0, anew.stream).value_or(Unit{}).bytes;
+  for (Remade::Frame& frame : *frames) {
+    if (frame.keyframe) anew.onsets[anew.units] = {.time = frame.pts};
+    frame.keyframe = false;
+    frame.place = anew.units++;
+  }
+  anew.remade = std::move(*frames);
+  track = std::move(anew);
 }
 
 void Remux::name_lacks(const Reel& reel, const std::string& rung, bool may_be_holes) {
@@ -174,7 +225,7 @@ void Remux::name_lacks(const Reel& reel, const std::string& rung, bool may_be_ho
 
 void Remux::name_other_videos(const Lineups& lineups) {
   for (std::size_t index = 0; index < lineups.roles.size(); ++index) {
-    if (tracks_of_group_.contains(index)) continue;
+    if (tracks_of_group_.contains(index) || remade_groups_.contains(index)) continue;
     const PictureGroup& group = survey_.groups()[index];
     const int pid = group.tables->videos()[group.video].pid;
     const ProgramMap& program = *std::ranges::find_if(group.tables->programs(), [&](const ProgramMap& each) {
@@ -217,8 +268,9 @@ void Remux::choose_sound_and_data(const Lineups& lineups, const Order& order) {
       const std::size_t chosen = lineups.has_ladder() ? choose_copy(index) : index;
       const Splitter::Track& sound = survey_.tracks()[chosen];
       if (sound.units == 0) continue;
-      tracks_of_surveyed_.emplace(chosen, tracks_.size());
-      tracks_.push_back({sound, "", sound.units});
+      Track& added = tracks_.emplace_back(Track{sound, "", sound.units});
+      if (order.needs_web_sound && !sound.suits_browsers) remake_sound(chosen, added);
+      if (added.remade.empty()) tracks_of_surveyed_.emplace(chosen, tracks_.size() - 1);
     } else if (order.keeps_data) {
       tracks_of_surveyed_.emplace(index, tracks_.size());
       tracks_.push_back(track);

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "origin/archive/archive_reader.h"
-#include "origin/export/reel.h"
+#include "origin/export/remade.h"
 
 namespace mixcast {
 
@@ -19,12 +19,17 @@ class Remux {
     bool keeps_data = false;      // Only MPEG-TS can hold SCTE-35, timed ID3 and the like.
     bool follows_codecs = false;  // A site can change them, and a file cannot.
     RungNamer namer;
+    RemakePlanner::Needs needs;
+    bool needs_web_sound = false;  // What browsers cannot play from MPEG-TS becomes AAC.
+    // What is encoded anew waits in that file's folder.
+    Path neighbor = "/var/tmp/mixcast-export";
   };
   // Those with video come first.
   struct Track : Splitter::Track {
     std::string rung;
     std::int64_t stamped = 0;  // A muxer makes at least so many packets of its units.
     std::int64_t shortest_picture = kTsTicksPerSecond / 30;
+    std::vector<Remade::Frame> remade;  // In order. They count among its units.
 
     [[nodiscard]] bool is_video() const { return stream.kind() == ElementaryStream::Kind::kVideo; }
     [[nodiscard]] bool is_audio() const { return stream.kind() == ElementaryStream::Kind::kAudio; }
@@ -46,15 +51,17 @@ class Remux {
   [[nodiscard]] const std::set<std::string>& passed_over() const { return passed_over_; }
 
  private:
-  explicit Remux(StreamPlayer play) : play_(std::move(play)) {}
+  Remux(StreamPlayer play, Path neighbor) : play_(std::move(play)), remade_(std::move(neighbor)) {}
 
   Result<> split(Splitter& splitter, const std::function<Result<>(Unit&)>& visit) const;
   Result<> choose_rungs(const Lineups& lineups, const Order& order);
-  void choose_cameras(const Lineups& lineups);
+  void choose_cameras(const Lineups& lineups, const Order& order);
   void choose_sound_and_data(const Lineups& lineups, const Order& order);
   [[nodiscard]] std::size_t choose_copy(std::size_t original);
-  void add_video(const Reel& reel, const std::string& rung);
-  void add_opening(const Reel& reel);
+  [[nodiscard]] Remade::Reader reader() const;
+  void remake(const Result<std::vector<Remake>>& remakes, const std::string& what, Reel& reel, Track& track);
+  void remake_sound(std::size_t surveyed, Track& track);
+  void add_video(Reel& reel, Track track, const Lineups& lineups, const Order& order, bool with_opening);
   void name_lacks(const Reel& reel, const std::string& rung, bool may_be_holes);
   void name_other_videos(const Lineups& lineups);
 
@@ -63,9 +70,8 @@ class Remux {
   std::vector<Track> tracks_;
   std::multimap<std::size_t, std::size_t> tracks_of_group_;
   std::multimap<std::size_t, std::size_t> tracks_of_surveyed_;
-  std::vector<Unit> opening_;  // What the first track gets before its own pictures.
-  // It also stands for these, which nothing can decode. Each is a group and a time.
-  std::set<std::pair<std::size_t, std::int64_t>> replaced_;
+  Remade remade_;
+  std::set<std::size_t> remade_groups_;  // Of the tracks that have such pictures.
   std::vector<std::string> holes_;
   std::vector<std::string> warnings_;
   std::set<std::string> passed_over_;

@@ -78,6 +78,18 @@ struct SoundAndData {
 
 }  // namespace
 
+std::vector<ByteView> parts_of(ByteView picture) {
+  std::vector<ByteView> parts;
+  for (auto code = find_start_code(picture); code;) {
+    const std::size_t begin = *code + kStartCodeBytes;
+    code = find_start_code(picture, begin);
+    ByteView part = picture.first(code.value_or(picture.size())).subspan(begin);
+    while (!part.empty() && part.back() == 0) part = part.first(part.size() - 1);
+    if (!part.empty()) parts.push_back(part);
+  }
+  return parts;
+}
+
 int aac_format(ByteView adts) { return (adts[2] & 0xfd) << 8 | (adts[3] & 0xc0); }
 
 std::string name_codec_change(const ElementaryStream& from, const ElementaryStream& to, EventTime born) {
@@ -120,6 +132,7 @@ void Splitter::finish() {
   if (!known_delays_.empty()) return;
   for (PictureGroup& group : groups_) {
     for (std::int64_t& time : group.times) time += timeline_.delays()[group.part];
+    group.last_dts += timeline_.delays()[group.part];
     std::ranges::sort(group.times);
   }
   for (Track& track : tracks_) {
@@ -204,23 +217,52 @@ bool Splitter::place(Unit& unit, int lane) {
   return true;
 }
 
+void Splitter::begin_group(const Unit& first, std::size_t video, std::optional<std::size_t> previous) {
+  constexpr int kSequenceHeader = 0xb3;  // Of MPEG-2.
+  constexpr int kFirstCra = 21;
+  const ElementaryStream::Syntax syntax = first.stream().syntax();
+  const bool hevc = syntax == ElementaryStream::Syntax::kHevc;
+  PictureGroup group{tables_, video, first.part, first.keyframe, first.height, first.born, count_};
+  group.previous = previous;
+  group.own_sound = own_sound_[first.pid];
+  group.delay = ticks_between(first.dts, first.pts);
+  Bytes header;
+  for (const ByteView part : parts_of(first.bytes)) {
+    const Nal nal{hevc, part};
+    if (syntax == ElementaryStream::Syntax::kPes ? part[0] == kSequenceHeader : nal.role() == Nal::Role::kSps)
+      header.assign(part.begin(), part.end());
+    group.is_closed |= first.idr && nal.is_idr() && (!hevc || part[0] >> 1 < kFirstCra);
+  }
+  if (header.empty() && previous && groups_[*previous].tables == tables_) {
+    group.sample = groups_[*previous].sample;
+  } else {
+    if (header.empty())
+      header = {static_cast<std::uint8_t>(video), static_cast<std::uint8_t>(first.stream().type)};
+    group.sample = sample_of_header_.try_emplace(header, samples_.size()).first->second;
+    if (group.sample == samples_.size()) samples_.push_back(first);
+  }
+  groups_.push_back(std::move(group));
+}
+
 void Splitter::add_picture(Unit unit, std::size_t video) {
   if (!place(unit, -1 - static_cast<int>(video))) return;
   const auto [latest, is_first] = group_of_pid_.try_emplace(unit.pid);
   std::size_t& index = latest->second;
   const std::int64_t time = unit.dts + unit.shift;
+  if (!is_first) groups_[index].has_seam |= unit.follows_seam;
   if (is_first || unit.keyframe || groups_[index].tables != tables_ || groups_[index].part != unit.part ||
       time > groups_[index].times.back() + kTsTicksPerSecond) {
-    groups_.push_back({tables_, video, unit.part, unit.keyframe, unit.height, unit.born, count_});
-    groups_.back().own_sound = own_sound_[unit.pid];
-    if (!is_first) groups_.back().previous = index;
+    begin_group(unit, video, is_first ? std::nullopt : std::optional{index});
     index = groups_.size() - 1;
   }
   PictureGroup& group = groups_[index];
   group.last_unit = count_;
+  group.last_dts = time;
+  group.has_seam |= unit.follows_seam;
+  group.bytes += std::ssize(unit.bytes);
   group.stamped += unit.stamped ? 1 : 0;
   group.times.push_back(time + ticks_between(unit.dts, unit.pts));
-  group.leading += group.times.back() < group.times.front() ? 1 : 0;
+  group.leading += !group.is_closed && group.times.back() < group.times.front() ? 1 : 0;
   unit.group = index;
   if (!unit.is_foreign) {
     picture_shift_ = unit.shift;
@@ -251,6 +293,7 @@ void Splitter::add_sound(Unit unit) {
   const ElementaryStream& stream = unit.stream();
   if (stream.syntax() == ElementaryStream::Syntax::kAdts && unit.bytes.size() > 3)
     track.aac_formats.insert(aac_format(unit.bytes));
+  track.suits_browsers &= stream.syntax() == ElementaryStream::Syntax::kAdts || is_mpeg_audio(stream);
   if (!track.codec_change && stream.codec() != track.stream.codec()) {
     // RTMP's tables may announce AAC before the first frame tells otherwise.
     if (track.units > 0) track.codec_change = name_codec_change(track.stream, stream, unit.born);

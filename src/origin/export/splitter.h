@@ -19,7 +19,16 @@ struct PictureGroup {
   std::int64_t stamped = 0;             // So many of its pictures have timestamps of their own.
   std::vector<std::int64_t> times;      // When each is shown, on the timeline.
   std::vector<std::size_t> own_sound;   // The tracks that its program has in place of the first program's.
-  std::size_t leading = 0;              // So many of its pictures are shown before the one that comes first.
+  std::size_t leading = 0;  // So many are shown before its first picture, and need the group before.
+  std::int64_t delay = 0;   // Its first picture's PTS less its DTS.
+  std::int64_t last_dts = 0;
+  std::int64_t bytes = 0;
+  std::size_t sample = 0;  // Among the splitter's: a picture with the same headers.
+  bool is_closed = false;  // It begins with an IDR picture, so it can follow any encoder's pictures.
+  bool has_seam = false;   // The take changes inside it, or at either end.
+
+  // When its first picture is shown that needs no earlier group.
+  [[nodiscard]] std::int64_t begins() const { return times[leading]; }
 };
 
 // Splits archived MPEG-TS into the access units of all its tracks, on one unbroken timeline, and keeps the
@@ -37,6 +46,7 @@ class Splitter {
     std::int64_t units = 0;
     std::set<int> aac_formats;                // A file can describe only one.
     std::optional<std::string> codec_change;  // The first, in the organizer's words.
+    bool suits_browsers = true;               // All of its sound is AAC in ADTS, or MPEG audio.
     // Of sound: its first unit, and by their count the first and each that follows a gap.
     Bytes first_unit;
     struct Onset {
@@ -50,13 +60,11 @@ class Splitter {
     std::optional<std::size_t> group;  // Of a picture.
     std::size_t track = 0;             // Of any other.
     std::size_t part = 0;
-    std::int64_t shift = 0;                      // From its timestamps to the timeline.
-    std::optional<ElementaryStream> silence_of;  // A frame that fills a gap has no tables.
+    std::int64_t shift = 0;                    // From its timestamps to the timeline.
+    std::optional<ElementaryStream> made_for;  // A frame that the export has made has no tables.
 
     [[nodiscard]] std::int64_t shown_at() const { return dts + shift + ticks_between(dts, pts); }
-    [[nodiscard]] const ElementaryStream& stream() const {
-      return silence_of ? *silence_of : Entry::stream();
-    }
+    [[nodiscard]] const ElementaryStream& stream() const { return made_for ? *made_for : Entry::stream(); }
   };
 
   Splitter() = default;
@@ -72,6 +80,8 @@ class Splitter {
   [[nodiscard]] std::vector<Unit> take_units() { return std::exchange(units_, {}); }
   [[nodiscard]] const std::vector<Track>& tracks() const { return tracks_; }
   [[nodiscard]] const std::vector<PictureGroup>& groups() const { return groups_; }
+  // The first picture with each header that states a size.
+  [[nodiscard]] const std::vector<Unit>& samples() const { return samples_; }
   [[nodiscard]] std::int64_t count() const { return count_; }
   // They announce the data tracks.
   [[nodiscard]] const Bytes& program_descriptors() const { return program_descriptors_; }
@@ -90,6 +100,7 @@ class Splitter {
   void take(Unit unit);
   [[nodiscard]] bool place(Unit& unit, int lane);
   void add_picture(Unit unit, std::size_t video);
+  void begin_group(const Unit& first, std::size_t video, std::optional<std::size_t> previous);
   void add_sound(Unit unit);
   void write_data();
   void write(Unit unit);
@@ -105,6 +116,8 @@ class Splitter {
   std::map<int, std::size_t> group_of_pid_;
   std::vector<Track> tracks_;
   std::vector<PictureGroup> groups_;
+  std::vector<Unit> samples_;
+  std::map<Bytes, std::size_t> sample_of_header_;
   std::vector<Unit> units_;
   std::int64_t count_ = 0;
   Bytes program_descriptors_;
@@ -118,6 +131,8 @@ class Splitter {
   std::vector<Unit> waiting_data_;
 };
 
+// What follows each of a picture's start codes.
+[[nodiscard]] std::vector<ByteView> parts_of(ByteView picture);
 // The profile, sampling rate and channels.
 [[nodiscard]] int aac_format(ByteView adts);
 // In the organizer's words.

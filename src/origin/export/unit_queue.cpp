@@ -59,6 +59,7 @@ void UnitQueue::read_first_segments() {
 
 void UnitQueue::read(const Segment& segment) {
   born_ = segment.born;
+  follows_seam_ |= segment.joint == Joint::kExact;
   if (segment.id != std::exchange(last_id_, segment.id) + 1) {
     for (auto& [pid, track] : tracks_) track.unbroken = false;
   }
@@ -133,8 +134,9 @@ UnitQueue::Entry* UnitQueue::push(AccessUnit unit) {
   if (tables_->find(unit.pid) == nullptr) return nullptr;
   Track& track = tracks_[unit.pid];
   const bool unbroken = std::exchange(track.unbroken, true);
+  const bool follows_seam = unit.pid == reader_.video_pid() && std::exchange(follows_seam_, false);
   return &entries_.emplace_back(
-      Entry{std::move(unit), tables_, born_, track.pes_stream, 0, unbroken, follows_tables_});
+      Entry{std::move(unit), tables_, born_, track.pes_stream, 0, unbroken, follows_tables_, follows_seam});
 }
 
 std::optional<UnitQueue::Entry> UnitQueue::poll() {

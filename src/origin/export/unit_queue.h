@@ -21,6 +21,7 @@ class UnitQueue {
     int height = 0;
     bool unbroken = false;        // Nothing is known to be missing since its track's unit before.
     bool follows_tables = false;  // No picture has begun since the last tables.
+    bool follows_seam = false;    // It is the main video's first picture from another take.
     bool is_foreign = false;      // It is of another program, whose clock is far from the main one's.
     bool precedes_leap = false;   // It has the timestamps to which the main video is about to leap.
     std::int64_t pause = 0;       // For how many ticks its track may have stood still around it.
@@ -79,6 +80,7 @@ class UnitQueue {
   SegmentId last_id_ = 0;
   EventTime born_;  // Of the latest segment.
   bool follows_tables_ = true;
+  bool follows_seam_ = false;
   bool finished_ = false;
   LatestTables first_tables_;
   std::vector<Segment> before_tables_;

@@ -75,7 +75,7 @@ std::optional<AudioCut> cut_runs(const Track& old, const Track& next, std::int64
   return std::nullopt;
 }
 
-// For a rung that each server has encoded by itself. The nearest keyframe that both have at one time needs no
+// For a rung that is encoded apart for each server. The nearest keyframe that both have at one time needs no
 // earlier picture.
 std::optional<AudioCut> cut_at_keyframe(const Track& old, const Track& next, std::int64_t offset) {
   const auto is_keyframe = [](const Track& track, const Pes& pes) {
@@ -97,18 +97,6 @@ std::optional<AudioCut> cut_at_keyframe(const Track& old, const Track& next, std
     }
   }
   return std::nullopt;
-}
-
-// A transcoded rung lags, so the new input's may have yet to skip from a damaged picture to its next
-// keyframe.
-std::optional<AudioCut> cut_behind_skip(Track& old, std::size_t current, Track& next, std::int64_t offset) {
-  next.choose_run(next.begun() - (next.begun() > 0), next.usual_step() * 3 / 2);
-  const std::size_t resumed = &next.run.back() + 1 - next.all.data();
-  if (resumed == next.all.size() || next.run.back().has_gap || next.all[resumed].follows_gap)
-    return std::nullopt;
-  next.run = std::span{next.all}.subspan(resumed, 1);
-  old.choose_run(current, old.usual_step() * 3 / 2);
-  return cut_at_keyframe(old, next, offset);
 }
 
 // Both may have a break at the seam, and share what lies on one side of it.
@@ -244,7 +232,6 @@ AudioCut cut_audio(int pid, Surroundings old_input, Surroundings new_input, std:
   if (const auto cut = at_gap ? cut_at_gap(old, next, offset) : std::nullopt) return *cut;
   if (written >= 0 && are_in_step(old, next, offset)) return {};
   const std::size_t current = std::max<std::size_t>(old.begun(), first - old.all.begin() + 1) - 1;
-  if (const auto cut = cut_behind_skip(old, current, next, offset)) return *cut;
   // A long step is usually audio that the encoder has dropped, but may be silence that packs tightly.
   for (const bool strict : {true, false}) {
     const auto longest = [&](const Track& track) {

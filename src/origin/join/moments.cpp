@@ -20,14 +20,7 @@ struct Merits {
   [[nodiscard]] const Picture& picture() const { return *version.picture; }
   [[nodiscard]] std::int64_t size() const { return picture().end - picture().video_begin; }
 
-  [[nodiscard]] bool has_better_rungs_than(const Merits& other) const {
-    return picture().rungs == Picture::Rungs::kWhole && other.picture().rungs == Picture::Rungs::kSpoiled &&
-           (leads_on || picture().digest == other.picture().digest) && !picture().lacks_audio;
-  }
-
   [[nodiscard]] bool beats(const Merits& other) const {
-    if (has_better_rungs_than(other)) return true;
-    if (other.has_better_rungs_than(*this)) return false;
     const bool comparable = picture().digest != 0 && other.picture().digest != 0;
     // A muxer whose audio lags has more bytes after its last picture, and yet may have less audio.
     const auto end = picture().audio_end;

@@ -2,7 +2,6 @@
 
 #include <isa-l/crc64.h>
 
-#include "media/rung_label.h"
 #include "media/skew.h"
 
 namespace mixcast::joiner {
@@ -80,17 +79,6 @@ void absorb_strays(std::vector<Picture>& pictures) {
   pictures.erase(kept, pictures.end());
 }
 
-// From each keyframe to the rest of its interval. The last picture of all may only be incomplete.
-void judge_rungs(std::vector<Picture>& pictures) {
-  for (auto first = pictures.begin(); first != pictures.end();) {
-    const auto end = std::ranges::find(first + 1, pictures.end(), true, &Picture::keyframe);
-    const bool is_damaged = std::ranges::any_of(first, std::min(end, pictures.end() - 1), &Picture::damaged);
-    const auto rungs =
-        first->rungs == Picture::Rungs::kWhole && is_damaged ? Picture::Rungs::kSpoiled : first->rungs;
-    for (; first != end; ++first) first->rungs = rungs;
-  }
-}
-
 }  // namespace
 
 void PictureIndex::add(ByteView media, Duration born) {
@@ -141,7 +129,6 @@ std::vector<Picture> PictureIndex::pictures() const {
     if (unit.pid == reader_.video_pid()) finish(all, unit);
   }
   if (!remuxed_) absorb_strays(all);
-  judge_rungs(all);
   for (const auto& [pid, track] : others_) {
     if (all.empty() || !track.next_dts) continue;
     Picture& last = all.back();
@@ -234,9 +221,6 @@ bool PictureIndex::begins_connection(const TsPacket& video) {
 void PictureIndex::add_other(const TsPacket& packet, const PacketReading& reading) {
   OtherTrack& track = others_[packet.pid()];
   if (packet.payload().empty()) return;
-  if (reading.is_video && packet.random_access() && !pictures_.empty() &&
-      !labelled_rungs(reader_.tables().videos()).empty())
-    pictures_.back().rungs = Picture::Rungs::kWhole;
   const bool follows_loss = track.losses.follows_loss(packet);
   if (follows_loss) mark_lack_from(track.position);
   const bool counts_from_zero = packet.starts_unit() && packet.counter() == 0;

@@ -53,9 +53,6 @@ struct Picture {
   bool damaged = false;
   bool lost_packets = false;  // A loss shows here, and no new encoder explains it.
   bool lacks_audio = false;   // Packets of another track may have been lost here.
-  // What its server has transcoded of its keyframe interval. A damaged source yields wrong pictures that look
-  // whole.
-  enum class Rungs : std::int8_t { kNone, kSpoiled, kWhole } rungs = Rungs::kNone;
 };
 
 // Pictures whose timestamps rise without a break. The last one may be incomplete.

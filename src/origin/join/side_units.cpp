@@ -2,6 +2,7 @@
 
 #include "media/audio_frame.h"
 #include "origin/join/pes_losses.h"
+#include "origin/join/transcoded_rung.h"
 
 namespace mixcast::joiner {
 namespace {
@@ -55,7 +56,8 @@ void SideUnits::add(const TsPacket& packet, std::int64_t shift) {
       shots_.push_back(shots_.empty() ? 0 : shots_.back() + (begins_anew ? 1 : 0));
       first_picture_time_ = first_picture_time_.value_or(time);
     }
-  } else if (reading.kind != ElementaryStream::Kind::kOther && packet.pes_stream()) {
+  } else if (reading.kind != ElementaryStream::Kind::kOther && packet.pes_stream() &&
+             !(reading.is_video && is_transcoded(reader_.tables().videos()))) {
     tracks_.try_emplace(packet.pid(),
                         Track{{}, static_cast<std::uint8_t>(*packet.pes_stream()), reading.is_video});
   }

@@ -6,8 +6,8 @@
 
 namespace mixcast::joiner {
 
-// The access units of the *side tracks* in some seconds of a stream: all audio, and all video but the main.
-// Audio comes frame by frame, and a unit is `damaged` unless it is known to be whole.
+// The access units of the *side tracks* in some seconds of a stream: all audio, and all of the encoder's
+// video but the main. Audio comes frame by frame, and a unit is `damaged` unless it is known to be whole.
 class SideUnits {
  public:
   struct Unit : AccessUnit {

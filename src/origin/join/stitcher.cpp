@@ -1,10 +1,7 @@
 #include "origin/join/stitcher.h"
 
-#include <ranges>
-
 #include "media/restamp.h"
 #include "origin/join/gap_cut.h"
-#include "origin/join/rung_cut.h"
 
 namespace mixcast::joiner {
 namespace {
@@ -12,6 +9,13 @@ namespace {
 // They outlast what a seam is given of its surroundings.
 constexpr std::size_t kHeldClips = 512;
 constexpr std::size_t kMostHeldClips = 4096;
+
+bool begins_with_keyframe(int pid, ByteView media) {
+  for (const TsPacket packet : ts_packets(media)) {
+    if (packet.pid() == pid && packet.starts_unit()) return packet.random_access();
+  }
+  return false;
+}
 
 }  // namespace
 
@@ -46,10 +50,12 @@ void Stitcher::cut_tracks(Surroundings old_input, Surroundings new_input, std::i
   }
   const ElementaryStream* video = tables_.first(ElementaryStream::Kind::kVideo);
   const bool at_gap = video != nullptr && resumes_at_seam(video->pid, new_input);
+  const bool at_keyframe = video != nullptr && begins_with_keyframe(video->pid, new_input.after);
   for (const int pid : pids) {
-    AudioCut cut = cut_audio(pid, old_input, new_input, offset, written[pid], at_gap);
-    if (cut.verdict == AudioCut::Verdict::kUnproved)
-      cut = cut_rung(pid, old_input, new_input, offset, written[pid]).value_or(cut);
+    const auto rung = transcoded_.find(pid);
+    AudioCut cut = rung != transcoded_.end()
+                       ? rung->second.cut(pid, old_input, new_input, offset, at_keyframe)
+                       : cut_audio(pid, old_input, new_input, offset, written[pid], at_gap);
     if (cut.verdict == AudioCut::Verdict::kUnproved && at_gap &&
         only_meets(video->pid, old_input, new_input) && only_meets(pid, old_input, new_input))
       cut.verdict = AudioCut::Verdict::kLostInBoth;
@@ -65,35 +71,11 @@ void Stitcher::cut_tracks(Surroundings old_input, Surroundings new_input, std::i
   }
 }
 
-std::optional<AudioCut> Stitcher::cut_rung(int pid, Surroundings old_input, Surroundings new_input,
-                                           std::int64_t offset, std::int64_t written) const {
-  const ElementaryStream* stream = tables_.find(pid);
-  const ElementaryStream* main = tables_.first(ElementaryStream::Kind::kVideo);
-  if (stream == nullptr || main == nullptr || stream->kind() != ElementaryStream::Kind::kVideo)
-    return std::nullopt;
-  return cut_resuming_rung({pid, main->pid, offset, written, latest_picture(pid, main->pid)}, old_input,
-                           new_input);
-}
-
-std::optional<std::int64_t> Stitcher::latest_picture(int pid, int main_pid) const {
-  std::optional<std::int64_t> latest;
-  std::optional<std::int64_t> later;
-  for (const Held& clip : held_ | std::views::reverse) {
-    for (std::size_t index = clip.shifts.size(); index-- > 0;) {
-      const TsPacket packet{ByteView{clip.media}.subspan(index * kTsPacketBytes, kTsPacketBytes)};
-      const auto dts = packet.dts();
-      if (!dts || (packet.pid() != pid && packet.pid() != main_pid)) continue;
-      const std::int64_t time = *dts + clip.shifts[index] - shift_;
-      if (packet.pid() == pid) {
-        latest = latest.value_or(time);
-        continue;
-      }
-      if (later && ticks_between(time, *later) < 0) return std::nullopt;
-      if (latest) return ticks_between(time, *latest) <= kFurthestCut ? latest : std::nullopt;
-      later = time;
-    }
-  }
-  return std::nullopt;
+void Stitcher::follow_tables() {
+  const std::vector<ElementaryStream> videos = tables_.videos();
+  std::map<int, TranscodedRung> known = std::exchange(transcoded_, {});
+  for (std::size_t i = 1; i < videos.size() && is_transcoded(videos); ++i)
+    transcoded_[videos[i].pid] = known[videos[i].pid];
 }
 
 std::set<int> Stitcher::side_tracks(Surroundings input) const {
@@ -121,16 +103,19 @@ Result<> Stitcher::add(const Clip& clip, Segment content) {
   if (const auto& seam = clip.seam)
     cut_tracks({read(seam->old_before), read(seam->old_after)},
                {read(seam->new_before), read(seam->new_after)}, seam->offset);
+  if (clip.seam) content.joint = Joint::kExact;
   Held& held = held_.emplace_back(Held{std::move(content), {}, shift_, clip.parallels});
   Bytes media = std::exchange(held.media, {});
   held.media.reserve(media.size());
   for (const TsPacket packet : ts_packets(media)) {
-    tables_.observe(packet);
+    if (tables_.observe(packet)) follow_tables();
     holes_.note_input(packet, held.born);
     const ElementaryStream* stream = tables_.find(packet.pid());
     if (stamps_ == Stamps::kContinued && stream != nullptr && stream->type == kCueStreamType) {
       append_cues(held, packet);
-    } else if (packet.payload().empty() || ++written_[packet.pid()] > 0) {
+    } else if (const auto rung = transcoded_.find(packet.pid());
+               packet.payload().empty() ||
+               (rung != transcoded_.end() ? rung->second.admits(packet) : ++written_[packet.pid()] > 0)) {
       append(held, packet.bytes(), shift_);
     }
   }

@@ -11,6 +11,7 @@
 #include "origin/join/clip.h"
 #include "origin/join/hole_finder.h"
 #include "origin/join/patcher.h"
+#include "origin/join/transcoded_rung.h"
 
 namespace mixcast::joiner {
 
@@ -20,9 +21,9 @@ enum class Stamps {
   kContinued,  // The new input's timestamps and continuity counters go on from the old one's.
 };
 
-// Passes on the clips of an edit list, and gives each audio track, and each further rung of a ladder, its own
-// cut at the seams (audio_cut.h), and what only another take has of it (patcher.h). The stream of one muxer
-// passes as it is.
+// Passes on the clips of an edit list, and gives each audio track, and each further rung of an encoder's
+// ladder, its own cut at the seams (audio_cut.h), and what only another take has of it (patcher.h). The
+// stream of one muxer passes as it is.
 class Stitcher {
  public:
   // It yields nothing for a clip that cannot be read. That is a loss like any other, which no cut relies on.
@@ -30,6 +31,7 @@ class Stitcher {
   using Sink = std::function<Result<>(const Segment&)>;
 
   // `read` is for the surroundings of seams. `visit` gets each clip once no seam can change it any more.
+  // The first one behind a seam has the joint kExact.
   Stitcher(Stamps stamps, Source read, Sink visit)
       : stamps_(stamps), read_(std::move(read)), visit_(std::move(visit)) {}
 
@@ -46,10 +48,7 @@ class Stitcher {
 
   [[nodiscard]] Bytes read(std::span<const Clip> clips) const;
   void cut_tracks(Surroundings old_input, Surroundings new_input, std::int64_t offset);
-  [[nodiscard]] std::optional<AudioCut> cut_rung(int pid, Surroundings old_input, Surroundings new_input,
-                                                 std::int64_t offset, std::int64_t written) const;
-  // The rung's last picture since the main video's timestamps began, by this input's.
-  [[nodiscard]] std::optional<std::int64_t> latest_picture(int pid, int main_pid) const;
+  void follow_tables();
   Result<> pass_on(std::size_t most_held);
   [[nodiscard]] std::set<int> side_tracks(Surroundings input) const;
   void append_cues(Held& clip, const TsPacket& packet);
@@ -65,6 +64,7 @@ class Stitcher {
   std::deque<Held> held_;
   Patcher patcher_{std::bind_front(&Stitcher::read, this)};
   HoleFinder holes_;
+  std::map<int, TranscodedRung> transcoded_;  // By PID.
   // By PID: how many packets of this input are out. While that is negative, they are left out.
   std::map<int, std::int64_t> written_;
   struct Counter {

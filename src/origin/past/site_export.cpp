@@ -20,17 +20,6 @@ std::vector<int> tracks_named(const std::string& master, const std::string& rung
   return pids;
 }
 
-void warn_of_unplayable_sound(const Remux& remux) {
-  for (const Remux::Track& track : remux.tracks()) {
-    if (track.is_audio() && track.stream.syntax() != ElementaryStream::Syntax::kAdts &&
-        !is_mpeg_audio(track.stream))
-      warn(fmt::format(
-          "--site: the audio is {}, so most browsers play this site without sound, or not at all. "
-          "Browsers need AAC in ADTS, or MP3",
-          track.stream.codec()));
-  }
-}
-
 class SiteExport {
  public:
   SiteExport(const Remux& remux, const Path& folder) : remux_(remux), folder_(folder) {
@@ -92,9 +81,10 @@ Result<Omissions> export_site(const StreamPlayer& play, const Path& folder, Remu
   fs::create_directories(folder, error);
   if (error) return fail("--site: cannot make {}: {}", folder.string(), error.message());
   if (!fs::is_empty(folder, error)) return fail("--site: {} is not empty", folder.string());
-  order.every_rung = order.keeps_data = order.follows_codecs = true;
+  order.every_rung = order.keeps_data = order.follows_codecs = order.needs.is_strict = order.needs_web_sound =
+      true;
+  order.neighbor = folder / "index.html";
   const auto write = [&](const Remux& remux) {
-    warn_of_unplayable_sound(remux);
     return SiteExport{remux, folder}.run().map([&] { return remux.holes(); });
   };
   return plan_export(play, folder, order).and_then(write).or_else([&](const std::string&) {

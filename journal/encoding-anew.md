@@ -1,0 +1,70 @@
+# An export encodes anew what it cannot copy
+
+## The problem
+
+Two groups of faults had one cause: the export could only copy.
+
+| Fault | Shown on the programs of 2f768ab7 |
+| --- | --- |
+| Each server of a pair lost packets, in adjacent keyframe intervals. | The source was whole. The transcoded rung had 29 flawed pictures, and its export exited 0. |
+| A UDP input stalled for 2.3 s. | The rung lacked 58 pictures that the source had, and its export failed. |
+| The source had under 10 pictures a second. | The rungs were left out. |
+| An excerpt of open GOPs went into an MP4. | Chromium decoded 0 of 152 pictures, and the export exited 0. |
+| A site had AC-3, Opus or LATM. | It did not start, or was silent. The export warned. |
+| The pixels changed their shape. | An MP4 or MKV was stretched. |
+
+The joiner had three rules that tried to tell which server's rung was better, and the last of them had brought on the first fault.
+The opening of a late top rung was spliced to open GOPs by editing SPS bits, which the standard does not allow.
+
+## Transcoded rungs
+
+Only the source is the recording. A rung can always be made of it again, so it needs no proof.
+
+| Option | Outcome |
+| --- | --- |
+| A fourth rule in the joiner | Not built. No choice of takes helps if both had damage in one interval, or if there is only one server. |
+| The joiner drops the rung around each seam, so that "short" is the only rule | Not built. Stdout would lose a keyframe interval at each ordinary failover. |
+| Transcode again inside the stream, before all outputs | Not built. An export reads its stream three or four times, `--rung source` would pay for rungs that it leaves out, and stdout would no longer be what was published. |
+| Always transcode the whole rung | Not built. Hours for a match that has one bad second. |
+| **The joiner marks its seams, and the plan of a file or site replaces intervals** | Chosen. |
+
+An interval is made again if the rung has fewer pictures in it than the source, or if the source changes takes in it or at either end. The second test needs no knowledge of damage: without a seam, the exported source
+is the very input that the server transcoded. Across a keyframe that is no IDR picture, the neighbor counts too.
+
+For stdout the joiner keeps one rule of 50 lines: an interval's rung comes from the take to which the source changes first. That alone mends the first fault above. It replaces `judge_rungs`, `has_better_rungs_than`, `cut_behind_skip` and `rung_cut.cpp`.
+
+Nothing stores a rung's height or bitrate. The height is that of its nearest pictures, or else its name's. The bitrate is capped at its own busiest interval's. The other settings are the live transcoder's, so that the parameter sets stay alike.
+
+## Files that play
+
+One rule: new pictures begin with an IDR picture, and copying resumes only at one.
+
+| Option | Outcome |
+| --- | --- |
+| Drop an open GOP's leading pictures | Not built. [An earlier review](bugs/file-omitted-its-opening.md) had found that a strict decoder fails at a B-pyramid all the same. |
+| Encode the whole track in every such case | Not built. A top rung that begins 1 s late would cost the match its original pictures. |
+| Decode the copy first, and encode only if that fails | Not built. It would spare intra refresh, but FFmpeg's verdict is not every player's. |
+| **Encode up to the next IDR picture** | Chosen. It replaces `enlarger.cpp` and `open_gop.cpp`. |
+
+The pixels' shape comes from FFmpeg, which is asked once for each distinct header, and only if there are two or something is encoded anyway. Reading it ourselves would need all of HEVC's SPS.
+
+## Results
+
+| Case | Before | After |
+| --- | --- | --- |
+| Losses in adjacent intervals (real servers) | 29 flawed pictures | 0 of 540 |
+| Excerpt of open GOPs (Chromium) | 0 of 152 decoded | 150 of 150; the two leading pictures need an earlier GOP |
+| Site with AC-3 (Chromium) | did not start | 8.0 of 8 s, with sound |
+
+`recording.TranscodedRung.*` and `recording.OddEncoders.*` decode each result strictly and compare each picture with what was sent. `product.exports_play` uses Chromium.
+
+## Costs
+
+- Open GOPs that never have an IDR picture, and MPEG-2, are encoded to the end where they used to be copied behind an enlarged opening. An excerpt as `.ts` is still the encoder's bytes.
+- An export of a transcoded rung now needs FFmpeg more often, since a transcoder usually misses the first interval.
+- Each track that has such places costs one more reading of the recording, as far as the last of them.
+
+## Wrong guesses
+
+- A replaced interval first took the place of the rung's groups that *began* inside it. A rung whose timestamps were rounded began just before, and came twice. Two RTMP takes can round so too, so overlap counts now.
+- A clip's `keyframe` flag seemed to tell whether a seam lies at a keyframe. A clip may begin with the tables before it, so the packets are asked.
