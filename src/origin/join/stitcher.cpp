@@ -33,7 +33,7 @@ void Stitcher::cut_tracks(Surroundings old_input, Surroundings new_input, std::i
   std::map<int, std::int64_t> written = std::exchange(written_, {});
   const std::int64_t old_shift = shift_;
   shift_ -= offset;
-  holes_.note_seam(held_.back().born);
+  holes_.note_seam(old_input, new_input, held_.back().born);
   std::set<int> pids = side_tracks(new_input);
   std::set<int> old_pids = side_tracks(old_input);
   const std::set<int> coming = audio_pids(new_input.after);
@@ -125,7 +125,10 @@ Result<> Stitcher::add(const Clip& clip, Segment content) {
 }
 
 Result<> Stitcher::finish() {
-  return pass_on(0).map([&] { losses_.merge(holes_.holes()); });
+  return pass_on(0).map([&] {
+    losses_.merge(holes_.holes());
+    unproved_.merge(holes_.repeats());
+  });
 }
 
 Result<> Stitcher::pass_on(std::size_t most_held) {

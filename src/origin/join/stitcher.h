@@ -39,7 +39,7 @@ class Stitcher {
   Result<> add(const Clip& clip, Segment content);
   Result<> finish();
 
-  // The seams at which audio may be missing or repeated, and those at which neither input had it.
+  // The seams at which frames may be missing or repeated, and those at which neither input had the audio.
   [[nodiscard]] const std::set<EventTime>& unproved() const { return unproved_; }
   [[nodiscard]] const std::set<EventTime>& losses() const { return losses_; }
 
