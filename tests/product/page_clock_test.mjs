@@ -2,7 +2,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { EdgeClock } from "../../web/stream/edge_clock.js";
 import { FRAME_MS, GOP, World } from "./stream_world.mjs";
 
 for (const lateMs of [2500, 3200, 3800]) {
@@ -21,16 +20,5 @@ for (const lateMs of [2500, 3200, 3800]) {
     await world.run(10_000);
     assert.deepEqual(world.played.filter(({ ageMs }) => ageMs > 6000), []);
     assert.ok(world.now - world.played.at(-1).atMs < 100);
-  });
-}
-
-for (const drift of [-100e-6, 100e-6]) {
-  test(`a clock that drifts by ${drift} makes video look neither late nor doubtful`, () => {
-    const clock = new EdgeClock();
-    for (let now = 80; now < 3 * 3600_000; now += 250) {
-      const eventMs = 1.8e12 + (now - 40) * (1 + drift);
-      const lateMs = now - clock.note(now, eventMs, 0);
-      assert.ok(lateMs < 1 && clock.doubtMs < 81);
-    }
   });
 }

@@ -1,8 +1,28 @@
 // The page's Supply on a virtual clock, between made-up edges, a made-up viewer and a player that only takes notes.
 import { createHash, generateKeyPairSync, sign, verify } from "node:crypto";
+import { copyFileSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
 import { setImmediate as settle } from "node:timers/promises";
+import { pathToFileURL } from "node:url";
 
+import { loadRules } from "../../web/stream/module.js";
 import { Supply } from "../../web/stream/supply.js";
+
+// The rules come from the built page, or with RULES=script from the script beside it.
+async function loadBuiltRules(folder) {
+  const textContent = readFileSync(`${folder}/index.html`, "utf8").match(/<script id="rules"[^>]*>([^<]+)/)[1];
+  const site = mkdtempSync(join(tmpdir(), "rules-"));
+  writeFileSync(join(site, "package.json"), '{"type": "module"}');
+  copyFileSync(`${folder}/rules_script.js`, join(site, "rules_script.js"));
+  Object.assign(globalThis, { location: pathToFileURL(`${site}/`), document: { getElementById: () => process.env.RULES !== "script" && { textContent } } });
+  await loadRules();
+  delete globalThis.document;
+  delete globalThis.location;
+  rmSync(site, { recursive: true });
+}
+
+await loadBuiltRules(`${process.env.MIXCAST_BUILD}/watch-page`);
 
 export const FRAME_MS = 40;
 export const GOP = 25;

@@ -135,8 +135,20 @@ TEST(Pages, KeepTheirPictureWhenOneOfTwoEdgesDiesInACrowd) {
   EXPECT_TRUE(mesh.kept_promises());
 }
 
-// At this rate the page itself takes 6 s to load.
+// At this rate even the page's first part takes 6 s to load.
 TEST(Pages, ThatShowNothingBreakPromise4) {
+  Mesh mesh({.viewers = 2,
+             .duration = 12s,
+             .toml = R"(
+      edges = {count = 1, upload_kbps_per_viewer = 20000}
+      audience.class = [{client = 'browser', download_kbps = [14, 14]}])",
+             .own_delays = true});
+
+  EXPECT_GE(mesh.report().at("violations").at("stall"), 2);
+}
+
+// At this rate the script takes 6 s, and no edge is asked before that.
+TEST(Pages, ThatHaveOnlyTheirFirstPartSaySoInTime) {
   Mesh mesh({.viewers = 2,
              .duration = 12s,
              .toml = R"(
@@ -144,7 +156,7 @@ TEST(Pages, ThatShowNothingBreakPromise4) {
       audience.class = [{client = 'browser', download_kbps = [50, 50]}])",
              .own_delays = true});
 
-  EXPECT_GE(mesh.report().at("violations").at("stall"), 2);
+  EXPECT_EQ(mesh.report().at("violations").at("stall"), 0);
 }
 
 }  // namespace

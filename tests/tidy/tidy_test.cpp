@@ -41,6 +41,7 @@ const std::map<std::string, Folders> kParts = {
     {"protocol/mesh",
      {"media", "protocol/coding", "protocol/link", "protocol/schedule", "protocol/ticket",
       "protocol/tracking", "protocol/transport", "protocol/wire"}},
+    {"protocol/delivery", {"media"}},
     {"protocol/cdn", {"protocol/mesh"}},
     {"platform/os", {}},
     {"platform/http", {}},

@@ -1,4 +1,4 @@
-# Writes index.html with its script, styles and icon inside, so that a joiner needs one file before the video.
+# Writes index.html with its script, rules, styles and icon inside, so that a joiner needs one file before the video.
 # Run in the build's folder, after index.js has been bundled there.
 set(web ${CMAKE_CURRENT_LIST_DIR}/..)
 file(READ ${web}/index.html page)
@@ -25,6 +25,9 @@ string(REPLACE "<script src=\"index.js\" type=\"module\"></script>"
   "<script>${preconnect}</script>
 <meta http-equiv=\"Content-Security-Policy\" content=\"script-src 'self' 'wasm-unsafe-eval' 'sha256-${hash}'; worker-src 'self' blob:\">
 <style>${style}</style>" page "${page}")
-# The script comes last, so that the first round trip brings all that can be shown.
-string(REPLACE "</html>" "<script type=\"module\">${script}</script>\n</html>" page "${page}")
+# The first round trip brings all that can be shown, and the second the script. That asks for the video at once, while
+# its rules are still on their way.
+execute_process(COMMAND base64 -w0 rules.wasm OUTPUT_VARIABLE rules COMMAND_ERROR_IS_FATAL ANY)
+string(REPLACE "</html>" "<script type=\"module\" async>${script}</script>
+<script id=\"rules\" type=\"text/plain\">${rules}</script>\n</html>" page "${page}")
 file(WRITE index.html "${page}")

@@ -50,7 +50,7 @@ export class LivePlayer {
     screen.prepend(this.#player.element, this.#captions.element);
   }
 
-  // What it asks of a ladder: a Wish, as in stream/rung_choice.js. Read it several times a second.
+  // What it asks of a ladder: a Wish, as in stream/supply.js. Read it several times a second.
   get wish() {
     const { quality } = this.controls;
     this.#needs.note(performance.now(), maxHeightFor(this.#screen, this.showing ? this.size : undefined), !document.hidden);

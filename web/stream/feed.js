@@ -3,7 +3,7 @@
 
 import { uptime } from "../time.js";
 
-/** @typedef {import("./connection.js").Segment} Segment */
+/** @typedef {import("./rules.js").Played} Segment */
 
 const MOST_REMEMBERED = 512;
 
@@ -47,7 +47,7 @@ export class Feed {
   }
 
   /** @param {Segment} segment */
-  #send({ id, bornAt, media, audioOnly, doubtMs = 0 }) {
+  #send({ id, bornAt, media, audioOnly, doubtMs }) {
     if (!this.#player) return;
     const now = uptime();
     this.#player.hasBegun = true;

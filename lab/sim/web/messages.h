@@ -20,7 +20,10 @@ inline constexpr std::size_t kChunkOverhead = 30;
 // Compressed, as `make` builds them: index.html, and viewer.wasm with worker.js.
 inline constexpr std::string_view kPagePath = "/";
 inline constexpr std::string_view kCodePath = "/viewer.wasm";
-inline constexpr std::size_t kPageBytes = 32'000;
+// The page's three parts, in their order: what it shows, its script, and the script's rules.
+inline constexpr std::size_t kMarkupBytes = 4'500;
+inline constexpr std::size_t kScriptBytes = 32'500;
+inline constexpr std::size_t kRulesBytes = 17'500;
 inline constexpr std::size_t kCodeBytes = 560'000;
 // Those two in parts.
 inline constexpr std::string_view kPartPath = "/part-00-viewer.wasm";

@@ -105,10 +105,14 @@ void Server::answer(const Key& key, ByteView request) {
 }
 
 void Server::respond(const Key& key, const std::string& target) {
-  if (target == kPagePath || target == kCodePath || target == kPartPath) {
-    const std::size_t code_bytes = target == kPartPath ? kCodeBytes / kCodeParts : kCodeBytes;
+  if (target == kPagePath) {
+    send(key, numbered(Message::kHead, 200), kHeadBytes + kMarkupBytes);
+    send(key, message(Message::kChunk), kScriptBytes);
+    return send(key, message(Message::kEnd), kRulesBytes);
+  }
+  if (target == kCodePath || target == kPartPath) {
     send(key, numbered(Message::kHead, 200), kHeadBytes);
-    return send(key, message(Message::kEnd), target == kPagePath ? kPageBytes : code_bytes);
+    return send(key, message(Message::kEnd), target == kPartPath ? kCodeBytes / kCodeParts : kCodeBytes);
   }
   const std::size_t mark = target.find('?');
   const http::Response response = handler_(

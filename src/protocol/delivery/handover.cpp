@@ -1,0 +1,49 @@
+#include "protocol/delivery/handover.h"
+
+#include <algorithm>
+
+namespace mixcast::delivery {
+namespace {
+
+constexpr Duration kProven = 1000ms;  // For which the mesh has played before the edge is let go.
+// A viewer that hears its neighbors is probably only waiting for the encoder, like everybody. They must not
+// all ask at once.
+constexpr Duration kLeastPatience = 1s;
+constexpr Duration kPatienceSpread = 4s;
+// A mesh that plays, but breaks off three times within this, gets the stream beside it for a while. That
+// while doubles.
+constexpr Duration kLossWindow = 20s;
+constexpr Duration kLeastLoss = 30s;
+constexpr Duration kMostLoss = 240s;
+
+}  // namespace
+
+Handover::Handover(Instant now, double luck)
+    : patience_(kLeastPatience + from_ms(to_ms(kPatienceSpread) * luck)),
+      down_(now),
+      next_loss_(kLeastLoss) {}
+
+void Handover::review(Instant now, const MeshStatus& mesh, const Facts& facts) {
+  const bool is_live = mesh.state == MeshStatus::State::kLive;
+  const bool fails = mesh.is_cut_off(now) || facts.was_frozen || mesh.is_stuck || now < lossy_until_;
+  if (is_live) live_ = now;
+  if (!is_live || mesh.plays_streamed || fails) down_ = now;
+  // After a fault the viewer goes on at once, but has no picture until a keyframe. An edge has the one
+  // before.
+  carries_ = carries_ || (now - down_ > (facts.is_served ? kProven : 0ms) && facts.mesh_suffices);
+  if (fails || now - live_ > patience_) carries_ = false;
+  if (!carries_) return;
+  has_carried_ = true;
+  carried_ = now;
+}
+
+void Handover::note_resumed(Instant now) {
+  const bool is_third = now - breaks_[0] < kLossWindow;
+  breaks_ = {breaks_[1], now};
+  if (!is_third || now < lossy_until_) return;
+  breaks_ = {kLongAgo, kLongAgo};
+  lossy_until_ = now + next_loss_;
+  next_loss_ = std::min(2 * next_loss_, kMostLoss);
+}
+
+}  // namespace mixcast::delivery

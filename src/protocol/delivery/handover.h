@@ -1,0 +1,67 @@
+#pragma once
+
+#include <array>
+
+#include "base/rung.h"
+#include "base/units.h"
+
+namespace mixcast::delivery {
+
+// What the page's viewer last said of itself. By default there is none.
+struct MeshStatus {
+  // web/stream/rules.js has these in the same order.
+  enum class State : std::uint8_t { kNoVideo, kLive, kRefused, kEnded, kBadLink };
+
+  State state = State::kNoVideo;
+  Instant heard = kLongAgo;     // From any host.
+  Rung ceiling = kWholeStream;  // The highest rung that it has found the downlink to carry.
+  bool connected = false;
+  bool has_neighbors = false;
+  bool shares = true;  // It may upload.
+  // As viewer/wasm/stream_backing.h and edge_watch.h judge them.
+  bool plays_streamed = false;
+  bool is_stuck = false;
+  bool line_is_full = false;
+  bool edge_is_lost = false;
+
+  // Neighbors speak several times a second, with or without video.
+  [[nodiscard]] bool is_cut_off(Instant now) const { return now - heard > 500ms || edge_is_lost; }
+};
+
+// Decides whether the mesh carries the video alone, so that the HTTP stream can be closed.
+class Handover {
+ public:
+  struct Facts {
+    bool is_served = false;  // By an edge.
+    bool was_frozen = false;
+    bool mesh_suffices = false;
+  };
+
+  // `luck` is from 0 to 1.
+  Handover(Instant now, double luck);
+
+  // Ten times a second.
+  void review(Instant now, const MeshStatus& mesh, const Facts& facts);
+  // The viewer has played again after a break.
+  void note_resumed(Instant now);
+  void note_viewer_left() { has_carried_ = false; }
+
+  [[nodiscard]] bool carries() const { return carries_; }
+  // Whether this viewer ever did.
+  [[nodiscard]] bool has_carried() const { return has_carried_; }
+  [[nodiscard]] Instant carried_at() const { return carried_; }
+  [[nodiscard]] Instant live_at() const { return live_; }
+
+ private:
+  Duration patience_;
+  Instant down_;
+  Instant live_ = kLongAgo;
+  Instant carried_ = kLongAgo;
+  std::array<Instant, 2> breaks_{kLongAgo, kLongAgo};  // The last two, the older first.
+  Instant lossy_until_ = kLongAgo;
+  Duration next_loss_;
+  bool carries_ = false;
+  bool has_carried_ = false;
+};
+
+}  // namespace mixcast::delivery

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <list>
+
+#include "protocol/delivery/clip.h"
+
+namespace mixcast::delivery {
+
+struct Queued : Clip {
+  Instant paced_from;  // Its birth by a clock that never jumps.
+  Instant came;
+  bool from_mesh = false;
+  std::optional<SegmentId> follows;  // In the mesh: the number before it, unless the viewer had a break.
+};
+
+// The segments that wait to be played, by number. In a ladder the mesh and an edge may bring one number in
+// different rungs. Then both wait, the mesh's first.
+class Reel {
+ public:
+  // A server can send one signed segment after another, however old or new.
+  static constexpr std::size_t kMostQueued = 4096;
+
+  void add(Queued segment);
+  Queued take_first();
+  // Forgets what an edge has brought from this number on.
+  void cut(SegmentId from);
+  // Forgets the first keyframe after this number, and all behind it.
+  void cut_at_keyframe_after(SegmentId id);
+
+  [[nodiscard]] bool empty() const { return queue_.empty(); }
+  [[nodiscard]] const Queued& first() const { return queue_.front(); }
+  [[nodiscard]] const Queued& newest() const { return queue_.back(); }
+  // The newest keyframe that an edge has brought, if any.
+  [[nodiscard]] const Queued* cut_point() const;
+  // How far it can play on from `played`, or without that from a keyframe at its head. Null if not at all.
+  [[nodiscard]] const Queued* last_in_row(const Queued* played) const;
+
+ private:
+  std::list<Queued> queue_;
+};
+
+}  // namespace mixcast::delivery

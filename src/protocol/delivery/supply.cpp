@@ -1,0 +1,303 @@
+#include "protocol/delivery/supply.h"
+
+#include "protocol/delivery/query.h"
+
+namespace mixcast::delivery {
+namespace {
+
+using Reason = Refusal::Reason;
+using State = MeshStatus::State;
+
+constexpr Duration kMeshAfter = 1200ms;  // At the latest, if no picture has come from an edge.
+// Without video. That is longer than a keyframe interval, and a server counts a stream from 12 s on.
+constexpr Duration kWaiting = 10s;
+constexpr Duration kNoMesh = 4000ms;    // After which a mesh that has reached nobody is taken to be blocked.
+constexpr Duration kLineDown = 1000ms;  // A longer silence of all hosts is the page's own outage.
+// For which the doubt of an edge's clock may pass by itself, before a new request measures it again. It
+// doubles.
+constexpr Duration kRemeasure = 500ms;
+constexpr Duration kChangeRetry = 4000ms;  // A server that has no bandwidth for a climb is not pestered.
+
+// The rest is for events with edges, and journal/page-buffer.md has its reasons. Most pages that share
+// nothing are on phones, whose radio stops for a second now and then.
+constexpr Duration kSharersDelay = 1450ms;
+constexpr Duration kPhonesDelay = 2000ms;
+constexpr Duration kMostViewersDelay = 2700ms;
+// A viewer that joins plays soon, so that the stream can end.
+constexpr Duration kJoiningViewersDelay = 700ms;
+// An older first keyframe gives a buffer at once. After a fault it must be from before the fault's end, which
+// the page learns of late.
+constexpr Duration kStartAge = 2250ms;
+constexpr Duration kResumeAge = 3300ms;
+
+}  // namespace
+
+Supply::Supply(Instant now, Driver& driver, bool has_edges)
+    : driver_(driver),
+      handover_(now, driver.luck()),
+      edges_(driver, *this),
+      choice_(has_edges),
+      splicer_(driver),
+      budget_(now),
+      began_(now),
+      mesh_connected_(now),
+      doubt_patience_(kRemeasure),
+      has_edges_(has_edges) {}
+
+Supply::Verdict Supply::steer(Instant now, const MeshStatus& mesh) {
+  mesh_ = mesh;
+  splicer_.tick(now);
+  if (has_edges_) review_line(now);
+  has_played_ = has_played_ || splicer_.playing(now);
+  review_mesh(now);
+  if (has_edges_) splicer_.set_least_delay(least_delay());
+  if (handover_.carries() || mesh.state == State::kRefused)
+    edges_.close(now);
+  else
+    edges_.open(now, 2);  // The first edge's death may be what has cut the mesh off.
+  if (Stream* stream = edges_.current()) steer_rung(now, *stream);
+  review_clock(now);
+  // Or the audience has this page twice, or not at all.
+  if (is_waiting(now) && is_tracked(now) != said_tracked_) edges_.reconnect(now);
+  return verdict(now);
+}
+
+void Supply::handle_wakeup(Instant now) {
+  if (now >= splicer_.next_due()) splicer_.advance(now);
+  if (now >= edges_.next_tend()) edges_.tend(now);
+}
+
+void Supply::handle_leap(Duration by) {
+  edges_.note_leap();
+  splicer_.note_leap(by);
+}
+
+void Supply::handle_clock(Instant now, RequestId request, EventTime time) {
+  Stream* stream = edges_.receiver(now, request);
+  if (stream == nullptr) return;
+  stream->downlink.note_clock(now, stream->clock.note(now, time, stream->opened));
+  edges_.note_heard(now, *stream);
+}
+
+void Supply::handle_route(Instant now, RequestId request, Duration fixed_delay, bool names_shards) {
+  if (edges_.receiver(now, request) == nullptr) return;
+  splicer_.set_fixed_delay(fixed_delay);
+  has_edges_ = has_edges_ || names_shards;
+}
+
+void Supply::handle_ladder(Instant now, RequestId request, Offers offers, Rung base) {
+  Stream* stream = edges_.receiver(now, request);
+  if (stream == nullptr) return;
+  stream->has_ladder = true;
+  choice_.set_ladder(std::move(offers), base);
+}
+
+void Supply::handle_segment(Instant now, RequestId request, Clip clip, EventTime born, bool is_end) {
+  Stream* stream = edges_.receiver(now, request);
+  if (stream == nullptr || !stream->clock.doubt()) return;
+  clip.born = stream->clock.place(now, born);
+  clip.doubt = stream->clock.doubt().value_or(kOverdue);
+  if (now - clip.born + clip.doubt > kOverdue) return;
+  edges_.note_video(now, *stream, clip.rung);
+  streamed_ = now;
+  if (is_end) return splicer_.note_end(clip.born);
+  splicer_.from_edge(now, std::move(clip), born);
+}
+
+void Supply::handle_leave(Instant now, RequestId request, Refusal refusal) {
+  Stream* stream = edges_.receiver(now, request);
+  if (stream == nullptr) return;
+  stream->leaving = refusal;
+  if (refusal.reason == Reason::kTicket) edges_.end(now, *stream, refusal);
+}
+
+void Supply::handle_bytes(Instant now, RequestId request, std::size_t size) {
+  Stream* stream = edges_.receiver(now, request);
+  if (stream == nullptr) return;
+  if (stream->is_heard()) edges_.note_heard(now, *stream);
+  stream->downlink.note_bytes(now, static_cast<std::int64_t>(size));
+}
+
+void Supply::handle_closed(Instant now, RequestId request, Refusal refusal) {
+  Stream* stream = edges_.find(request);
+  if (stream == nullptr) return;
+  // The event may no longer have that rung.
+  if (refusal.reason == Reason::kAbsent && stream->names_rung()) {
+    choice_.set_ladder({}, kTopRung);
+    refusal.reason = Reason::kOther;
+  }
+  edges_.end(now, *stream, refusal);
+}
+
+void Supply::handle_change_refused(Instant now, RequestId request) {
+  if (Stream* stream = edges_.find(request)) stream->asks_again = now + kChangeRetry;
+}
+
+void Supply::handle_viewer_loading(Instant now) {
+  has_viewer_ = true;
+  const Offer* offer = offer_of(choice_.offers(), choice_.wanted());
+  if (has_edges_) entry_height_ = offer != nullptr ? offer->height : 0;
+  budget_.note_loading(now);
+}
+
+void Supply::handle_played(Instant now, Clip clip, std::optional<SegmentId> follows) {
+  if (!follows && handover_.has_carried() && !mesh_.line_is_full) handover_.note_resumed(now);
+  splicer_.from_mesh(now, std::move(clip), follows);
+}
+
+std::optional<Supply::DelayBounds> Supply::viewers_delay() const {
+  if (!has_edges_) return std::nullopt;
+  return handover_.has_carried() ? DelayBounds{least_delay(), kMostViewersDelay}
+                                 : DelayBounds{0ms, kJoiningViewersDelay};
+}
+
+bool Supply::has_no_head_start(Instant now) const { return edges_.refused() || now - began_ > kMeshAfter; }
+
+bool Supply::needs_downlink(Instant now) const {
+  const bool is_early = !has_viewer_ && has_edges_ && is_served() && budget_.is_early(now);
+  return shuns_mesh(now) || (is_early && splicer_.buffer(now) < LineBudget::kBufferForLoading);
+}
+
+bool Supply::shuns_mesh(Instant now) const { return !has_viewer_ && budget_.rests(now) && !edges_.refused(); }
+
+bool Supply::has_slack(Instant now) const {
+  return splicer_.buffer(now) >= LineBudget::kBufferForLoading && is_served() && !bandwidth(now);
+}
+
+bool Supply::hears_edge(Instant now) const {
+  const Stream* stream = edges_.current();
+  return stream != nullptr && now - stream->heard < kLineDown;
+}
+
+bool Supply::is_outage() const {
+  return edges_.refused() && !edges_.any_says(Reason::kFull) &&
+         (edges_.any_says(Reason::kLost) || edges_.any_says(Reason::kWaiting) ||
+          edges_.any_says(Reason::kTicket) || edges_.any_says(Reason::kOther));
+}
+
+std::optional<Rate> Supply::bandwidth(Instant now) const {
+  const Stream* stream = edges_.current();
+  return stream != nullptr ? stream->downlink.bandwidth(now) : std::nullopt;
+}
+
+// web/stream/supply.js makes the first request before these rules are there, and so knows its options too.
+void Supply::ask(Instant now, Stream& stream) {
+  stream.rung_options = choice_.options();
+  std::string options = choice_.options();
+  add_position(now, options);
+  if (has_edges_) add_option(options, "age_ms", (has_played_ ? kResumeAge : kStartAge) / 1ms);
+  if (has_edges_ && has_played_) add_option(options, "resumes", 1);
+  if (reaches_nobody(now)) add_option(options, "confined", 1);
+  said_tracked_ = is_tracked(now);
+  if (said_tracked_) add_option(options, "tracked", 1);
+  driver_.open(now, stream.request, stream.edge, options);
+}
+
+// Where a new stream is to begin.
+void Supply::add_position(Instant now, std::string& options) const {
+  const auto next = splicer_.wanted(now);
+  if (!next) return;
+  const Offer* was = offer_of(choice_.offers(), next->rung);
+  if (was == nullptr) was = offer_of(viewers_ladder_, next->rung);
+  const bool stays = was != nullptr && next->id != cut_at_ && next->rung >= ceiling();
+  add_option(options, stays || next->rung == kWholeStream ? "from" : "switch", next->id);
+  if (stays) add_option(options, "was", was->name);
+}
+
+void Supply::review_line(Instant now) {
+  const Instant sole_since = std::max(budget_.loads_until(), handover_.carried_at());
+  const bool awaits_mesh = !mesh_.is_cut_off(now) && now - sole_since < LineBudget::kHandover;
+  if (!has_played_ || now < budget_.loads_until() || awaits_mesh) choice_.hold(now);
+  // After the handover, the viewer can tell its own full line from an edge's.
+  const bool is_shared = has_viewer_ && (!handover_.has_carried() || mesh_.line_is_full);
+  const bool is_overfilled = is_shared && bandwidth(now);
+  const bool is_short = is_overfilled && has_played_ && LineBudget::is_short(splicer_.buffer(now));
+  if (!budget_.review(now, streamed_, is_overfilled, is_short)) return;
+  has_viewer_ = false;
+  handover_.note_viewer_left();
+  splicer_.note_mesh_break();
+}
+
+void Supply::review_mesh(Instant now) {
+  if (mesh_.heard != kLongAgo) {
+    if (mesh_heard_ != kLongAgo && mesh_.heard - mesh_heard_ > kLineDown) edges_.note_line_back(now);
+    mesh_heard_ = mesh_.heard;
+  }
+  if (mesh_.connected || needs_downlink(now)) mesh_connected_ = now;
+  const bool suffices = handover_.carries() || splicer_.mesh_suffices(now);
+  handover_.review(now, mesh_, {is_served(), splicer_.was_frozen(), suffices});
+  if (handover_.carries()) {
+    splicer_.leave_to_mesh();
+    choice_.cap_at(now, splicer_.rung());  // The viewer may have chosen its rung for the downlink.
+  }
+  if (ceiling() > choice_.wanted()) choice_.cap_at(now, ceiling());
+}
+
+// A request that was slow on its way out leaves a doubt that nothing on its stream can lessen.
+void Supply::review_clock(Instant now) {
+  const Stream* stream = edges_.current();
+  const bool is_cramped =
+      stream != nullptr && splicer_.is_cramped_by(now, stream->clock.doubt().value_or(0ms));
+  if (stream != nullptr && !is_cramped) doubt_patience_ = kRemeasure;
+  cramped_since_ = is_cramped ? std::min(cramped_since_, now) : kNever;
+  if (now - doubt_patience_ < cramped_since_) return;
+  doubt_patience_ *= 2;
+  edges_.reconnect(now);
+}
+
+void Supply::steer_rung(Instant now, Stream& stream) {
+  if (stream.rung == kWholeStream) {
+    // A stream in a rung that has stopped has no keyframe to begin with.
+    if (stream.names_rung() && choice_.wanted() != kWholeStream) change_rung(now, stream);
+    return;
+  }
+  const auto bandwidth = now >= budget_.loads_until() ? stream.downlink.bandwidth(now) : std::nullopt;
+  if (bandwidth && choice_.note_bandwidth(now, stream.rung, *bandwidth, splicer_.until_cut(now)))
+    overfills_ = true;
+  choice_.advance(now, stream.rung);
+  const Rung wanted = choice_.wanted();
+  overfills_ = (overfills_ || ceiling() > stream.rung) && wanted > stream.rung;
+  if (wanted == kWholeStream || wanted == stream.rung) return;
+  // What is on its way is of no use then, so the page does not wait for the edge's next switch point.
+  const bool hurries = overfills_ || choice_.is_audio(stream.rung);
+  if (hurries) cut_at_ = splicer_.cut();
+  if (!hurries || !cut_at_) return change_rung(now, stream);
+  overfills_ = false;
+  edges_.reconnect(now);
+}
+
+void Supply::change_rung(Instant now, Stream& stream) {
+  std::string options = choice_.options();
+  if (!stream.has_ladder || (options == stream.rung_options && now < stream.asks_again)) return;
+  driver_.change(now, stream.request, options);
+  stream.rung_options = std::move(options);
+  stream.asks_again = kNever;
+}
+
+Supply::Verdict Supply::verdict(Instant now) const {
+  if (splicer_.ended()) return Verdict::kEnded;
+  if (mesh_.state == State::kRefused || (mesh_.state == State::kEnded && !splicer_.holds_more()))
+    return Verdict::kAsViewer;
+  if (splicer_.playing(now) && !splicer_.following()) return Verdict::kLive;
+  const bool is_admitted = mesh_.connected && (mesh_.has_neighbors || has_played_);
+  if (!is_admitted && !is_served() && edges_.any_says(Reason::kTicket)) return Verdict::kBadTicket;
+  if (mesh_.connected || mesh_.state == State::kBadLink) return Verdict::kAsViewer;
+  if (is_served() || (edges_.refused() && edges_.any_says(Reason::kWaiting))) return Verdict::kNoVideoYet;
+  return edges_.refused() && edges_.any_says(Reason::kFull) ? Verdict::kFull : Verdict::kUnconnected;
+}
+
+Duration Supply::least_delay() const { return mesh_.shares ? kSharersDelay : kPhonesDelay; }
+
+bool Supply::reaches_nobody(Instant now) const { return now - mesh_connected_ > kNoMesh; }
+
+bool Supply::is_waiting(Instant now) const {
+  return now - std::max({streamed_, handover_.live_at(), began_}) > kWaiting;
+}
+
+// Whether a tracker counts the viewer. One that waits for video may have no neighbor, and hears its tracker
+// seldom.
+bool Supply::is_tracked(Instant now) const {
+  return has_viewer_ && (is_waiting(now) ? mesh_.connected : mesh_.has_neighbors && !mesh_.is_cut_off(now));
+}
+
+}  // namespace mixcast::delivery

@@ -1,0 +1,122 @@
+// How a page goes over from the stream to the mesh, and back.
+
+#include "tests/delivery/world.h"
+
+namespace mixcast::delivery {
+namespace {
+
+void join_mesh(World& world) {
+  world.run_for(1s);
+  world.start_viewer(400ms);
+  world.run_for(1500ms);
+}
+
+TEST(Handover, ToAMeshAtAnyDelayIsWithoutAGlitch) {
+  for (const Duration delay : {300ms, 900ms, 1900ms}) {
+    World world{2};
+    world.run_for(2s);
+    EXPECT_LE(world.shown.at(0).at - world.began, 90ms);
+    world.start_viewer(delay);
+    world.run_for(20s);
+
+    EXPECT_TRUE(world.is_smooth());
+    EXPECT_EQ(world.requests.size(), 1);
+    EXPECT_EQ(world.open_streams(), 0);
+    EXPECT_EQ(world.shown.back().age, delay);
+    EXPECT_EQ(world.held_clips(), 0);
+  }
+}
+
+TEST(Handover, BehindEdgesComesAtOnceAndThePageKeepsABuffer) {
+  for (const auto& [shares, delay] : {std::pair{true, 1450}, {false, 2000}}) {
+    World world{2, true};
+    world.viewer.status.shares = shares;
+    join_mesh(world);
+    EXPECT_EQ(world.open_streams(), 0);
+    world.run_for(10s);
+
+    EXPECT_TRUE(world.is_smooth());
+    EXPECT_NEAR(to_ms(world.shown.back().age), delay, 30);
+  }
+}
+
+TEST(Handover, WaitsForAViewerThatPlaysOnlyWhatTheStreamGivesIt) {
+  World world{1};
+  world.viewer.status.plays_streamed = true;
+  join_mesh(world);
+  world.run_for(10s);
+
+  EXPECT_EQ(world.open_streams(), 1);
+}
+
+TEST(Handover, IsUndoneInTimeWhenTheViewerHasLostItsEdgeOrIsStuck) {
+  for (const auto trouble : {&MeshStatus::edge_is_lost, &MeshStatus::is_stuck}) {
+    World world{2, true};
+    join_mesh(world);
+    world.cut_viewer_off();
+    world.viewer.status.*trouble = true;
+    world.run_for(100ms);
+    EXPECT_GT(world.open_streams(), 0);
+    world.run_for(5s);
+
+    EXPECT_TRUE(world.is_smooth());
+  }
+}
+
+TEST(Handover, AViewerThatIsCutOffGoesOnAtAnEdgeFromItsFirstMissingSegmentAndReturns) {
+  World world{1};
+  world.run_for(1s);
+  world.start_viewer(800ms);
+  world.run_for(8s);
+  world.cut_viewer_off();
+  const SegmentId missing = world.shown.back().id + 1;
+  world.run_for(3s);
+  ASSERT_EQ(world.requests.size(), 2);
+  EXPECT_EQ(world.requests[1].option("from"), std::to_string(missing));
+  world.start_viewer(800ms);
+  world.run_for(15s);
+
+  EXPECT_TRUE(world.is_smooth(900ms));
+  EXPECT_EQ(world.open_streams(), 0);
+  EXPECT_EQ(world.shown.back().age, 800ms);
+}
+
+TEST(Handover, AMeshThatKeepsBreakingOffGetsTheStreamBesideItForAWhile) {
+  World world{1};
+  join_mesh(world);
+  world.run_for(10s);
+  for (int i = 0; i < 3; ++i) {
+    EXPECT_EQ(world.open_streams(), 0);
+    world.cut_viewer_off();
+    world.start_viewer(400ms);
+    world.run_for(3s);
+  }
+  world.run_for(20s);
+  EXPECT_EQ(world.open_streams(), 1);
+  world.run_for(20s);
+  EXPECT_EQ(world.open_streams(), 0);
+}
+
+TEST(Splicer, PlaysNothingStaleAfterAFreeze) {
+  World world{2, true};
+  join_mesh(world);
+  world.freeze_for(3700ms);
+  world.cut_viewer_off();
+  world.run_for(4s);
+
+  EXPECT_EQ(world.verdict, Supply::Verdict::kLive);
+  for (const World::Shown& each : world.shown) EXPECT_LT(each.age, 3700ms);
+}
+
+TEST(Splicer, ShowsAnEventWithAFixedDelayAtMost1500MsEarly) {
+  World world{1};
+  world.edges[0].fixed_delay = 4s;
+  world.run_for(25s);
+
+  EXPECT_TRUE(world.is_smooth());
+  EXPECT_EQ(world.shown.front().age, 2540ms);
+  EXPECT_EQ(world.shown.back().age, 4040ms);
+}
+
+}  // namespace
+}  // namespace mixcast::delivery
