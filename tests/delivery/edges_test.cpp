@@ -75,6 +75,23 @@ TEST(Edges, NothingThatWasBornAfterACutIsMissed) {
   }
 }
 
+// The one that has restarted lacks the keyframe that the page needs, and says so. The request to the other
+// was lost.
+TEST(Edges, ARefusalAfterACutProvesThatTheLineIsBack) {
+  for (Duration cut = 10s; cut < 13s; cut += 100ms) {
+    World world{2, true};
+    world.run_for(3s);
+    set_all(world, State::kSilent);
+    world.run_for(cut);
+    world.edges = {{.refusal = Refusal{Reason::kWaiting, 1s}}, {}};
+    while (!world.supply().edges().any_says(Reason::kWaiting) && !world.supply().is_served())
+      world.run_for(5ms);
+    world.run_for(400ms);
+
+    EXPECT_TRUE(world.supply().is_served()) << to_ms(cut) << " ms";
+  }
+}
+
 TEST(Edges, ABrief404OfOneThatHasServedIsAnOutageLikeAnyOther) {
   World world{1, true};
   world.run_for(5s);

@@ -97,6 +97,37 @@ TEST(Handover, AMeshThatKeepsBreakingOffGetsTheStreamBesideItForAWhile) {
   EXPECT_EQ(world.open_streams(), 0);
 }
 
+// Such a viewer begins early, and takes half a minute to fall into step.
+TEST(Handover, WithAFixedDelayThePageDoesNotComeForwardToMeetItsViewer) {
+  World world{1, true};
+  world.edges[0].fixed_delay = world.viewer.final_delay = 3s;
+  world.run_for(3s);
+  world.start_viewer(500ms);
+  world.run_for(25s);
+
+  EXPECT_TRUE(world.is_smooth());
+  EXPECT_EQ(world.open_streams(), 0);
+  EXPECT_NEAR(to_ms(world.shown.back().age), 3000, 50);
+  for (const World::Shown& each : world.shown) ASSERT_GE(each.age, 1500ms);
+}
+
+TEST(Handover, WithAFixedDelayAHiccupOfTheViewerDoesNotKeepTheStreamOpen) {
+  World world{1, true};
+  world.edges[0].fixed_delay = world.viewer.final_delay = 3s;
+  world.run_for(3s);
+  world.start_viewer(1500ms);
+  world.run_for(5s);
+  world.viewer.status.is_stuck = true;
+  world.run_for(300ms);
+  ASSERT_EQ(world.open_streams(), 1);
+  *world.viewer.delay += 150ms;
+  world.viewer.status.is_stuck = false;
+  world.run_for(LineBudget::kHandover);
+
+  EXPECT_EQ(world.open_streams(), 0);
+  EXPECT_TRUE(world.is_smooth());
+}
+
 TEST(Splicer, PlaysNothingStaleAfterAFreeze) {
   World world{2, true};
   join_mesh(world);

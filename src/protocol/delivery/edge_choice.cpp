@@ -114,7 +114,10 @@ void EdgeChoice::note_video(Instant now, Stream& stream, Rung rung) {
 }
 
 void EdgeChoice::end(Instant now, Stream& stream, Refusal refusal) {
-  note_failure(now, edges_[stream.edge], refusal);
+  Edge& edge = edges_[stream.edge];
+  const bool was_silent = was_served_ && edge.reason == Reason::kLost;
+  note_failure(now, edge, refusal);
+  if (was_silent && edge.reason != Reason::kLost) note_line_back(now);
   tend(now);
 }
 

@@ -18,6 +18,7 @@ constexpr Duration kStreamDelay = 1200ms;
 constexpr Duration kLadderDelay = 2700ms;
 // Further behind, a picture is no longer live, and a jump is better than a long glide.
 constexpr Duration kLate = 2850ms;
+constexpr Duration kInStep = 250ms;      // With a fixed delay, as promise 3 has it.
 constexpr Duration kFarBehind = 1000ms;  // Less than this is not worth a jump.
 
 // A large first keyframe uses up TCP's slow start, so what follows it may come a round trip later. In a
@@ -215,7 +216,10 @@ bool Splicer::is_playable(Instant now, const Queued& next) const {
 Duration Splicer::target(Instant now) const {
   const Duration mesh = mesh_.age + (mesh_.rung == rung() ? 0ms : kOtherRungLead);
   const Duration own = rung() != kWholeStream ? kLadderDelay : kStreamDelay;
-  const bool meets_mesh = mesh_flows(now) && (mesh < kLate || !keeps_buffer());
+  // A viewer that still glides to the event's delay is awaited there. Both glide equally fast, so a page that
+  // had come forward to meet it could never catch up with it again after a hiccup, and would keep the stream.
+  const bool is_settled = mesh > fixed_delay_ - kInStep;
+  const bool meets_mesh = mesh_flows(now) && is_settled && (mesh < kLate || !keeps_buffer());
   const Duration aim = meets_mesh ? mesh : fixed_delay_ > 0ms ? fixed_delay_ : own;
   return std::clamp(aim, keeps_buffer() ? least_delay_ : 0ms, kMostDelay);
 }
