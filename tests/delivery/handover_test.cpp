@@ -128,6 +128,36 @@ TEST(Handover, WithAFixedDelayAHiccupOfTheViewerDoesNotKeepTheStreamOpen) {
   EXPECT_TRUE(world.is_smooth());
 }
 
+TEST(Handover, WaitsForAViewerThatHasFailedOnALineThatIsStillFull) {
+  World world{1, true};
+  world.ladder = {{"only", 360, Rate::kbps(400)}};
+  world.viewer.rung = kTopRung;
+  join_mesh(world);
+  ASSERT_EQ(world.open_streams(), 0);
+  world.downlink = Rate::kbps(300);
+  world.viewer.status.is_stuck = world.viewer.status.line_is_full = true;
+  world.run_for(3s);
+  world.viewer.status.is_stuck = false;
+  world.run_for(2s);
+  EXPECT_EQ(world.open_streams(), 1);
+  world.downlink = Rate::kbps(10'000);
+  world.run_for(2s);
+
+  EXPECT_EQ(world.open_streams(), 0);
+}
+
+TEST(Splicer, LetsTheMeshFillAGapInTheStreamThoughItIsLate) {
+  World world{1, true};
+  world.viewer.status.plays_streamed = true;
+  join_mesh(world);
+  world.edges[0].lacks = 2610;
+  world.run_for(Instant{2610 * kFrame} + 395ms - world.now);
+  world.viewer.delay = 2200ms;
+  world.run_for(5s);
+
+  EXPECT_TRUE(world.is_smooth(900ms));
+}
+
 TEST(Splicer, PlaysNothingStaleAfterAFreeze) {
   World world{2, true};
   join_mesh(world);

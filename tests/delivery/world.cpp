@@ -112,7 +112,7 @@ void World::step_stream(RequestId request) {
   for (SegmentId& id = *stream.next; id <= newest_at(now - kToEdge); ++id) {
     if (id % kGop == 0) stream.rung = stream.next_rung;
     const Offer* offer = offer_of(ladder, stream.rung);
-    if (edge.has_video)
+    if (edge.has_video && id != edge.lacks)
       stream.queue.push_back({{}, id, stream.rung, offer ? offer->rate.bytes_in(kFrame) : 0});
   }
   deliver(request);

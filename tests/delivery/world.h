@@ -20,6 +20,7 @@ struct FakeEdge {
   Duration answer_time = 80ms;
   Duration fixed_delay{};
   bool has_video = true;
+  SegmentId lacks = 0;
 };
 
 // It plays every segment at `delay`, which grows as a real viewer's does until it is `final_delay`.

@@ -39,8 +39,8 @@ constexpr Duration kOldestAfterFreeze = 3500ms;
 
 // After a break the mesh's keyframe waits until this age, since an edge may bring the one before.
 constexpr Duration kResumingDelay = 2000ms;
-// For an edge to bring what lies before the mesh's first segment. While it flows, it has for as long as that
-// can be played.
+// For one source to bring what the other has left out. An edge that flows has for as long as that can be
+// played.
 constexpr Duration kGapWait = 1000ms;
 constexpr Duration kSameMoment = 15ms;  // Under a refresh of the screen.
 constexpr Duration kOtherRungLead =
@@ -180,6 +180,9 @@ Instant Splicer::due_at(Instant now, const Queued& next) {
   if (!last_) return due_as_first(now, next);
   hurry(now);
   const Instant due = next.paced_from + delay_ - (next.from_mesh ? kSameMoment : 0ms);
+  // An edge leaves out what has reached it late, and the mesh may yet bring that.
+  if (!next.from_mesh && mesh_.id < next.id && !goes_on(next))
+    return std::max(due, std::min(last_->paced_from + delay_ + kGapWait, mesh_.came + 2 * kGapWait));
   const bool leaves_mesh = last_->from_mesh && !next.from_mesh && next.rung != rung();
   return leaves_mesh ? std::max(due, mesh_.came + kMeshPause) : due;
 }

@@ -224,7 +224,9 @@ void Supply::review_mesh(Instant now) {
     mesh_heard_ = mesh_.heard;
   }
   if (mesh_.connected || needs_downlink(now)) mesh_connected_ = now;
-  const bool suffices = handover_.carries() || splicer_.mesh_suffices(now);
+  // A viewer that has failed on a full line proves nothing while that is still full: it has holes ahead.
+  const bool is_strained = handover_.has_carried() && mesh_.line_is_full && bandwidth(now);
+  const bool suffices = handover_.carries() || (!is_strained && splicer_.mesh_suffices(now));
   handover_.review(now, mesh_, {is_served(), splicer_.was_frozen(), suffices});
   if (handover_.carries()) {
     splicer_.leave_to_mesh();
