@@ -144,6 +144,20 @@ TEST_F(HttpStream, PutsSegmentsInOrderAndGivesUpOneThatStaysAway) {
   EXPECT_THAT(client->segments, ElementsAre(10, 11, 12, 14, 15, 16));
 }
 
+TEST_F(HttpStream, WaitsForAMissingSegmentUntilTheKeyframeBehindItIsNeeded) {
+  for (const auto& [missing, late] : {std::pair{18, 1200ms}, {28, 1500ms}}) {
+    const auto client = open(fmt::format("from={}", missing - 1));
+    for (SegmentId id = missing - 8; id < missing; ++id) add({id});
+    add({missing + 1});
+    wait(500ms);
+    add({missing + 2});
+    wait(late);
+    add({missing});
+    EXPECT_EQ(std::ranges::count(client->segments, missing), late < 1500ms);
+    EXPECT_EQ(client->segments.back(), missing + 2);
+  }
+}
+
 TEST_F(HttpStream, ANewOriginsKeyframeIsSentThoughSmallerSegmentsOvertakeIt) {
   const auto client = open();
   add({10, 11});

@@ -40,6 +40,7 @@ class Window {
   [[nodiscard]] const Entry* find_keyframe(SegmentId id) const;
 
  private:
+  [[nodiscard]] bool has_waited_enough(Instant now, const Entry& first) const;
   [[nodiscard]] bool is_due(Instant now, SegmentId serial, const Entry& entry) const;
 
   std::map<SegmentId, Entry> waiting_;  // By serial.
