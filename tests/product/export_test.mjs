@@ -155,14 +155,15 @@ for (const [codec, change] of [["libmp3lame", "-ar 44100"], ["mp2 -ar 16000", "-
     }));
 }
 
-test("LATM behind a gap keeps its place if frames are played back to back, and a site names it as unplayable", () =>
+test("LATM behind a gap keeps its place if frames are played back to back, also in a site", () =>
   Show.of(async (show) => {
     await record(show, "-t 1 -mpegts_flags latm", "-t 3 -an", "-t 1 -mpegts_flags latm");
     assert.match(await exportTo(show, "all.mp4"), /^0 /);
     await assertSoundLasts(show, "all.mp4", 4.9);
     const site = show.mixcast("archive", "export", "--data", show.data, "--site", "site");
     assert.equal(await site.exited, 0);
-    assert.match(site.err, /the audio is AAC in LATM, so most browsers/);
+    assert.match(readFileSync(join(show.folder, "site/master.m3u8"), "utf8"), /mp4a\.40\.2/);
+    await assertSoundLasts(show, "site/master.m3u8", 4.9);
   }));
 
 // FFmpeg itself takes the error for the sound's end, and exits with 0.
