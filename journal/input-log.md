@@ -23,12 +23,14 @@ the export, the next start, or the running origin, to which a new `mixcast-inges
   and an earlier picture of a still can be that one place. A shifted match now counts only if the picture is unique in the archive's end too.
 - **A clip that is sent twice matches its first time.** The marks divide the log by connection, and the search stops at the latest one that the origin had reached.
 - **An origin that had read only the mark lost the whole connection.** A test that cut the stream at every packet found that, and so did the first run on real processes. A mark is now a place to match, like a picture.
+- **A backlog of 110 MB exported whole after a crash, and not at all after the next start.** It had been moved into one spool file, which was too large to read. The old log was never large, and only a run with a real backlog showed it.
 - **An End within a second of the crash** would have closed the input before the restart. A crashed `mixcast-ingest` now counts as paused.
 
 ## Evidence
 
 On real processes, with `--transcode` and 12 pictures a second, a kill of `mixcast-ingest` cost 0.83 s before and 0.00 s now (one run).
 `product.received_input` covers a crash of the server before it has stored anything, a crash of `mixcast-ingest` just before End, a stop with a backlog, and a log that 2f768ab7 left.
+In 28 kills of either process at random moments, with and without `--transcode` or a pause of the origin, the export lacked 0 to 5 pictures of 30 a second, and repeated none. A picture that the kill cut short stays the last, as before.
 Power cuts were not tried, apart from a unit test of a log with unwritten pages.
 
 ## What it does not cover

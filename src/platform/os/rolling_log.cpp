@@ -70,9 +70,11 @@ void RollingLog::run(const std::stop_token& stop) {
     files_.push_back({path, written});
     next_number_ = number + 1;
   }
-  for (Instant began = host_now(); !stop.stop_requested();) {
+  Instant began = host_now();
+  for (bool is_last = false; !is_last;) {
     lock.lock();
     stopped_.wait_for(lock, stop, began + kPeriod - host_now(), [] { return false; });
+    is_last = stop.stop_requested();
     began = host_now();
     const Bytes bytes = std::exchange(unwritten_, {});
     const std::uint64_t end = added_;

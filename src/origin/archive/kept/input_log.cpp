@@ -68,15 +68,21 @@ Result<Segment> read_end_of(TakeId take, const Path& data) {
 Result<> spool_log(const Path& data) {
   const auto cuts = read_input_log(data);
   if (!cuts) return fail("{}", cuts.error());
-  if (Disk disk; !cuts->empty()) {
-    const Path file = chunk_path(kept_in(data), cuts->front().id, Salt{Reader{fresh_seed()}.u64()});
-    if (!write_kept(file, 0, *cuts, disk)) {
+  Disk disk;
+  const Salt salt{Reader{fresh_seed()}.u64()};
+  for (std::span<const Segment> rest = *cuts; !rest.empty();) {
+    std::size_t count = 0;
+    for (std::size_t bytes = 0; count < rest.size() && bytes < kChunkBytes;)
+      bytes += record_bytes(rest[count++]);
+    const auto part = std::exchange(rest, rest.subspan(count)).first(count);
+    const Path file = chunk_path(kept_in(data), part.front().id, salt);
+    if (!write_kept(file, 0, part, disk)) {
       auto failed = fail_errno("cannot write {}", file.string());
       ::unlink(file.c_str());
       return failed;
     }
-    note_held(file, {Held::Edge::of(cuts->front()), Held::Edge::of(cuts->back())});
-    if (cuts->front().previous == 0) seal_kept(file);
+    note_held(file, {Held::Edge::of(part.front()), Held::Edge::of(part.back())});
+    if (rest.empty() && part.back().previous == 0) seal_kept(file);
   }
   return {};
 }

@@ -1,0 +1,77 @@
+#include "platform/os/rolling_log.h"
+
+#include <gmock/gmock.h>
+
+#include <future>
+
+#include "tests/support/scratch.h"
+
+namespace mixcast {
+namespace {
+
+// A stream whose bytes count up.
+class Rolling : public ::testing::Test {
+ protected:
+  void open(std::size_t inherited = 0) {
+    log.emplace(
+        folder, inherited, [this] { return untaken.load(); },
+        [this](const std::string& why) { failure.set_value(why); });
+  }
+  void add() { log->add(Bytes{stream.emplace_back(stream.size())}); }
+  [[nodiscard]] Bytes logged() const { return RollingLog::read(folder, 1).value_or(Bytes{}); }
+  bool adds_until(const std::function<bool()>& holds) {
+    for (const Instant limit = host_now() + 1min; host_now() < limit; std::this_thread::sleep_for(50ms)) {
+      if (holds()) return true;
+      add();
+    }
+    return false;
+  }
+  // Which writes all that it has.
+  void close() { log.reset(); }
+
+  const testing::Scratch scratch;
+  const Path folder = scratch / "";
+  std::atomic<std::size_t> untaken = 0;
+  std::promise<std::string> failure;
+  Bytes stream;
+  std::optional<RollingLog> log;
+};
+
+TEST_F(Rolling, ItKeepsAllThatItsReaderHasYetToTakeAndThenOnlyTheEnd) {
+  untaken = SIZE_MAX;
+  open();
+  ASSERT_TRUE(adds_until([&] { return std::filesystem::exists(folder / "3.ts"); }));
+  EXPECT_TRUE(std::filesystem::exists(folder / "0.ts"));
+  untaken = 0;
+  ASSERT_TRUE(adds_until([&] { return !std::filesystem::exists(folder / "1.ts"); }));
+  close();
+  const Bytes end = logged();
+  ASSERT_FALSE(end.empty());
+  EXPECT_TRUE(std::ranges::equal(end, ByteView{stream}.last(end.size())));
+}
+
+TEST_F(Rolling, ASuccessorGoesOnAfterWhatIsThere) {
+  for (int run = 0; run < 3; ++run) {
+    open(stream.size());
+    add();
+    close();
+  }
+  EXPECT_EQ(logged(), stream);
+}
+
+TEST_F(Rolling, AfterAFailedWriteItSaysSoAndHasNoGap) {
+  open();
+  ASSERT_TRUE(adds_until([&] { return !logged().empty(); }));
+  std::filesystem::create_symlink("/dev/full", folder / "1.ts");
+  std::future<std::string> told = failure.get_future();
+  ASSERT_TRUE(adds_until([&] { return told.wait_for(0s) == std::future_status::ready; }));
+  EXPECT_THAT(told.get(), ::testing::HasSubstr("No space left"));
+  add();
+  close();
+  const Bytes end = logged();
+  ASSERT_FALSE(end.empty());
+  EXPECT_TRUE(std::ranges::equal(end, ByteView{stream}.last(end.size())));
+}
+
+}  // namespace
+}  // namespace mixcast
