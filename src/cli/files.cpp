@@ -6,6 +6,7 @@
 #include "cli/command.h"
 #include "cli/settings.h"
 #include "origin/archive/kept/files.h"
+#include "origin/archive/kept/input_log.h"
 #include "origin/archive/key_file.h"
 #include "origin/archive/retention.h"
 #include "origin/archive/rung_names.h"
@@ -150,6 +151,7 @@ Result<> check_is_archive(const Path& folder) {
     const auto spool = list_kept(folder);
     if (!chunks || !spool) return fail("{}", chunks ? spool.error() : chunks.error());
     if (!chunks->empty() || !spool->empty() || !notes.owed().empty() || !notes.pruned.empty()) return {};
+    if (const auto logged = read_input_log(folder); !logged || !logged->empty()) return {};
     if (evidence.company == Evidence::Company::kUnsaid)
       return fail("there is no archive in {}", folder.string());
     inform(fmt::format("nothing has been recorded in {}", folder.string()));

@@ -69,7 +69,7 @@ const whileHeldUp = (flags, then) => async (show) => {
   await sendByUdp(show, clip);
   await until("the last packet is on the disk", () => holds(show.data, clip.subarray(-188)));
   await then(origin, show);
-  await exported(show, "--out all.mkv");
+  assert.doesNotMatch(await exported(show, "--out all.mkv 2>&1"), /nothing has been recorded/);
   await assertHasClip(show, "all.mkv");
 };
 
