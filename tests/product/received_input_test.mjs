@@ -46,6 +46,8 @@ async function crashWhileTranscoding(show) {
   assert.ok(!existsSync(join(show.data, "ahead")));
   await exported(show, "--event 1 >restarted.ts");
   await assertHasClip(show, "restarted.ts");
+  await exported(show, "--event 1 --rung 80p --out rung.mkv");
+  assert.equal((await framesOf(show, "rung.mkv", "v:0")).length, 90);
 }
 
 const childOf = ({ child: { pid } }) => Number(readFileSync(`/proc/${pid}/task/${pid}/children`, "utf8"));
@@ -136,6 +138,14 @@ async function joinedMidway(show) {
   assert.deepEqual(await framesOf(show, "all.mkv", "a:0"), await framesOf(show, "clip.ts", "a:0"));
 }
 
+// FFmpeg holds more of them than the source can wait for.
+async function slidesWithARung(show) {
+  await succeeds(show.ffmpeg("-f lavfi -i testsrc2=s=320x180:r=2 -f lavfi -i sine -t 6 -c:v libx264 -g 4 -c:a aac clip.ts"));
+  await succeeds(await show.broadcast("--input", "clip.ts", "--no-port-mapping", "--transcode", "80:100"));
+  await exported(show, "--rung 80p --out rung.mkv");
+  assert.equal((await framesOf(show, "rung.mkv", "v:0")).length, 12);
+}
+
 test("received input", { concurrency: 3 }, (t) =>
   Promise.all([
     t.test("what waits for the transcoder outlives a crash", () => Show.of(crashWhileTranscoding)),
@@ -144,5 +154,6 @@ test("received input", { concurrency: 3 }, (t) =>
     t.test("a backlog outlives a stop", () => Show.of(stopWithABacklog)),
     t.test("the log that a crash of the last release left is adopted", () => Show.of(releasedLog)),
     t.test("the sound of a stream that is joined midway is recorded", () => Show.of(joinedMidway)),
+    t.test("the rung of slides is exported whole", () => Show.of(slidesWithARung)),
     t.test("sound from before the first picture is recorded", () => Show.of(soundBeforeThePicture)),
   ]));
