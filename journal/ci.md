@@ -56,3 +56,26 @@ sent to an earlier owner of the port, was enough. Injected strays crashed both t
 The full run after that failed `safety_net`: a named relay that was restarted got no video for 30 s, so the viewer that it should displace was never shed. **The cause was not found.**
 Over 200 further restarts passed. At the story's 1,900 kbit/s, one lane of the origin has at times only one of the two places that the story needs, and at 2,050 it has both.
 That looked like the cause, but at 1,700 and 1,800 the viewer was shed in 32 of 32 runs. So the story is unchanged.
+
+## Pools of cores, and a cache for lint
+
+**Problem.** At 2f768ab7 `.ci/run` took 2,156 s. A count of each real-time test's CPU, with eight tests at a time on eight cores of a busy machine, gave:
+
+| Plain real-time tests | Count | Seconds | Core-seconds claimed | Core-seconds used |
+| --- | --- | --- | --- | --- |
+| Scripts and benchmarks | 119 | 4,676 | 13,668 | 2,246 |
+| All others | 335 | 600 | 1,562 | 109 |
+
+The count misses processes that nobody waits for, such as some of Chromium's. All 454 passed in that run, each script in a network namespace and with its folders on a tmpfs.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Sharing cores | One core of its own for each script; two; no pinning; pools of eight cores with eight slots | Pools. A script's bursts, such as Chromium's start or encoding a clip, need several cores for a moment, so one is too few and two mostly idle. Without pinning, x264 and `mixcast edge` size themselves by the machine, and one burst reaches every test. Only pools were run. |
+| clang-tidy | Hash the preprocessed text; hash the files that clang-tidy itself read | The second, which needs no second compiler and also sees comments and unexpanded macros. Two units took 27 s, and 0.6 s the next time. A cold run of all 870 files took about 28 minutes on five busy cores. |
+| The simulation of 10,000 | 32 threads beside everything; 12 threads, with all else `nice` | The second. Its threads meet every 5 ms, so one that waits for a core stops all. |
+| One clang build for sanitizers and fuzzers | | Not built. The fuzzers' build has only 534 objects, and the tests would lose g++'s sanitizers, which check the compiler that we ship with. |
+
+No test's limit, seed or workload changed.
+
+**What went wrong.** Eight branches at once each rebuilt every test program, and linked the lab with LTO, before each merge. A change of `tracking/messages.h` recompiles about 750 objects,
+and nothing was merged for half an hour. Linking the lab by lld without LTO takes 0.4 s. Merging first and building main once was much quicker.
