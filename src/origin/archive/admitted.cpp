@@ -4,9 +4,9 @@
 
 namespace mixcast {
 
-Result<std::vector<Admission>> list_admissions(const Path& data) {
+Result<std::vector<AdmittedEncoder>> list_admissions(const Path& data) {
   const Path folder = admitted_in(data);
-  std::vector<Admission> all;
+  std::vector<AdmittedEncoder> all;
   std::error_code error;
   for (std::filesystem::directory_iterator entry{folder, error}, end; entry != end; entry.increment(error)) {
     std::istringstream name{entry->path().filename()};

@@ -11,12 +11,12 @@ namespace mixcast {
 
 inline Path admitted_in(const Path& data) { return data / "admitted"; }
 
-struct Admission {
+struct AdmittedEncoder {
   Path file;
   EventTime time;
   std::string digest;
 };
 
-Result<std::vector<Admission>> list_admissions(const Path& data);
+Result<std::vector<AdmittedEncoder>> list_admissions(const Path& data);
 
 }  // namespace mixcast
