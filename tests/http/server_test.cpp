@@ -56,6 +56,30 @@ struct ServerTest : testing::Test {
   });
 };
 
+TEST_F(ServerTest, AWebSocketGetsTheStreamAsMessagesUntilItSaysAnything) {
+  const Fd client = ask(server,
+                        "GET / HTTP/1.1\r\nHost: localhost\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
+                        "Sec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\n\r\n");
+  const auto take = [&](std::size_t size) {
+    std::string text(size, ' ');
+    EXPECT_EQ(recv(client.get(), text.data(), size, MSG_WAITALL), size);
+    return text;
+  };
+  const std::string head =
+      "HTTP/1.1 101 Switching Protocols\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
+      "Sec-WebSocket-Accept: s3pPLMBiTxaQ9kYGzzhZRbK+xOo=\r\n\r\n";
+  ASSERT_EQ(take(head.size()), head);
+  using Length = std::pair<std::size_t, std::string>;
+  for (const auto& [size, prefix] : {Length{125, "\x82\x7d"}, Length{258, "\x82\x7e\x01\x02"},
+                                     Length{65'536, {"\x82\x7f\0\0\0\0\0\x01\0\0", 10}}}) {
+    const auto chunk = std::make_shared<const Bytes>(size, 'x');
+    ASSERT_TRUE(with_stream([&](Stream& body) { body.send(chunk); }));
+    EXPECT_EQ(take(prefix.size() + size), prefix + std::string(size, 'x'));
+  }
+  ASSERT_EQ(send(client.get(), "\x88\x80mask", 6, 0), 6);
+  EXPECT_EQ(read_to_end(client), "");
+}
+
 TEST_F(ServerTest, AStreamEndsAfterAllThatWasSentWhateverOthersSend) {
   EXPECT_EQ(read_to_end(ask(server, "\x16\x03 not HTTP\r\n\r\n")), "");
   const Fd client = ask(server, kRequest);

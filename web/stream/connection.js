@@ -1,6 +1,7 @@
 // One request for an edge's HTTP stream. It passes on only segments that the event's key has signed.
 
 import { clockMs, FRAME, FrameSplitter, ladderIn, verifiedSegments } from "./format.js";
+import { openStream } from "./socket.js";
 
 /**
  * @typedef {{id: number, bornMs: number, keyframe: boolean, rung: number, media: Uint8Array, isEnd: boolean}} Segment
@@ -49,7 +50,7 @@ export class Connection {
     this.options = options;
     this.#verifier = verifier;
     verifier.catch(() => this.close());
-    this.#answer = this.#get(options);
+    this.#answer = openStream(`${url}?${options}`, this.#abort.signal).catch(() => null);
   }
 
   close() {
