@@ -67,6 +67,16 @@ Result<> check_public_host(EdgeFlags& flags) {
   return {};
 }
 
+// Trackers give the secrets to a ticket, and know it by its subject.
+void warn_of_other_subject(const Stage& stage) {
+  const ChannelId& channel = stage.feeder.channel;
+  const auto ticket = ticket::read_ticket(real_crypto(), channel, channel, stage.feeder.ticket, wall_clock());
+  if (ticket && ticket->seat != stage.config.credential.certificate.name)
+    warn(fmt::format(
+        "--ticket: revoking {0} will not void it. Make one with `mixcast ticket --relay --subject {0}`",
+        stage.config.credential.certificate.name));
+}
+
 Result<> add_stage(EdgeFlags& flags, std::size_t index) {
   const EventLink& link = flags.links[index];
   const auto credential = read_credential(link.channel, flags.credentials[index]);
@@ -86,6 +96,7 @@ Result<> add_stage(EdgeFlags& flags, std::size_t index) {
   past::guess_origins(stage.options.past, link.trackers);
   stage.feeder.ticket =
       flags.tickets.empty() || flags.tickets[index].empty() ? link.ticket : flags.tickets[index];
+  warn_of_other_subject(stage);
   for (const Stage& other : flags.stages) {
     if (other.feeder.channel == link.channel) return fail("an earlier link is for the same channel");
     if (other.name == stage.name) return fail("--stage: {} is given twice", stage.name);

@@ -72,9 +72,54 @@ describe("a revocation", { concurrency: true }, () => {
       await credentialFor(show, "oslo", "--revoke", "--data", show.data);
       await origin.stop();
       await broadcast();
-      await (await startWith("oslo-2", "oslo")).says(/ticket has expired/);
+      const renamed = await startWith("oslo-2", "oslo");
+      await renamed.says(/revoking oslo-2 will not void it/);
+      await renamed.says(/ticket has expired/);
       const [streamed, played] = [stream.segments.length, fan.of("played").length];
       await until("both play on", () => stream.segments.length > streamed + 150 && fan.of("played").length > played + 150);
+    }));
+
+  it("closes the secret folders during the event, and costs the others no segment", () =>
+    Show.of(async (show) => {
+      show.atEventEnd = [];
+      await show.broadcast("--no-port-mapping", "--input", "test", "--tickets", "--rewind-s", 60);
+      const edge = await startEdge(show, "rome", "--ticket", await show.ticket("--relay", "--subject", "rome"));
+      const stream = await flowing(show, edge.url, `ticket=${await show.ticket()}`);
+      const fan = startViewer(show, "fan", "--ticket", await show.ticket());
+      const entry = `${edge.url}${show.link.slice(-64)}/past/head?ticket=${await show.ticket()}`;
+      const folder = () => until("the edge has the past", async () => (({ ok, url }) => ok && url)(await fetch(entry)));
+      const before = await folder();
+      await until("the fan plays", () => fan.of("played").length > 0);
+
+      await credentialFor(show, "oslo", "--revoke", "--data", show.data);
+      await until("the folder is closed", async () => (await fetch(before)).status === 403);
+      assert.notEqual(await folder(), before);
+      const joiner = startViewer(show, "joiner", "--ticket", await show.ticket());
+      await until("a joiner plays", () => joiner.of("played").length > 60);
+      assert.deepEqual(fan.of("skipped"), []);
+      for (const segments of [stream.segments, fan.of("played")]) {
+        assert.ok(segments.at(-1).segment > joiner.of("played")[0].segment);
+        assert.equal(segments.at(-1).segment - segments[0].segment, segments.length - 1);
+      }
+    }));
+
+  it("of a tracker ends its admissions, if the origin asks for credentials", () =>
+    Show.of(async (show) => {
+      [show.atEventEnd, show.key] = [[], "key"];
+      const channel = (await succeeds(show.mixcast("keygen", "--out", "key"))).trim();
+      const tracker = `${show.newHost()}:7700`;
+      show.mixcast("tracker", "--channel", channel, "--listen", tracker, "--credential", await credentialFor(show, "t1"));
+      const origin = await show.broadcast("--no-port-mapping", "--input", "test", "--key", "key", "--tickets", "--tracker", tracker, "--tracker-credentials");
+      const ticket = async () => (await succeeds(show.mixcast("ticket", "--key", "key"))).trim();
+      show.link = `mixcast://${tracker}/${channel}`;
+      const fan = startViewer(show, "fan", "--ticket", await ticket());
+      await until("the fan plays", () => fan.of("played").length > 0);
+
+      await credentialFor(show, "t1", "--revoke", "--data", show.data);
+      await origin.says(/can admit nobody: its --credential is missing, expired or revoked/);
+      const late = startViewer(show, "late", "--ticket", await ticket());
+      await until("a joiner is told to retry", () => late.of("retry_later").length > 0);
+      assert.deepEqual(late.of("played"), []);
     }));
 
   it("with the key of another channel is refused", () =>
