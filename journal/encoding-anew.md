@@ -48,6 +48,20 @@ One rule: new pictures begin with an IDR picture, and copying resumes only at on
 
 The pixels' shape comes from FFmpeg, which is asked once for each distinct header, and only if there are two or something is encoded anyway. Reading it ourselves would need all of HEVC's SPS.
 
+## What trying it in Chromium found
+
+| Input of a lone server | The MP4 in Chromium, with only the rules above | Now |
+| --- | --- | --- |
+| Three pictures lack three TS packets each | Stops with a decoding error after 93 of 300 pictures. The export warns of the loss, and exits 0. | Those keyframe intervals are encoded anew. |
+| Whole pictures are missing for 0.3 or 1.4 s | Plays | Encoded anew as well: a missing reference picture can be an error too. |
+| Open GOPs from an IDR picture on, and a seek to 5 s | Stops with a decoding error | Unchanged in a file. A site is encoded anew. |
+
+The last is a trade: mending it would encode every whole recording of such an encoder, and the file is also what editors get. Only browsers play a site, so there it is mended.
+
+A new encoder makes the counters jump too, and the reader calls the picture before it damaged. That must not cost every reconnect an exact interval. So a loss counts only inside a picture, behind a packet without stuffing, or before a picture that is no keyframe.
+
+Sound had its own way to be encoded, inside the muxing command of a file, with a filter graph that interleaved the layouts. Files and sites now share one: an FFmpeg for each stretch of one format. That also lets a file's sound change its codec, which was refused.
+
 ## Results
 
 | Case | Before | After |
@@ -60,6 +74,7 @@ The pixels' shape comes from FFmpeg, which is asked once for each distinct heade
 
 ## Costs
 
+- In a file or a site, the good pictures of a keyframe interval with a loss are no longer the encoder's bytes.
 - Open GOPs that never have an IDR picture, and MPEG-2, are encoded to the end where they used to be copied behind an enlarged opening. An excerpt as `.ts` is still the encoder's bytes.
 - An export of a transcoded rung now needs FFmpeg more often, since a transcoder usually misses the first interval.
 - Each track that has such places costs one more reading of the recording, as far as the last of them.

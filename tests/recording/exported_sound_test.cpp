@@ -71,6 +71,11 @@ TEST(ExportedSound, AnMp4HasAllOfOpusThatChangesItsChannels) {
   EXPECT_NEAR(seconds_in_mp4({opus(8), opus(1), opus(6)}), 9.1, 0.15);
 }
 
+TEST(ExportedSound, AnMp4HasAllOfSoundThatChangesItsCodec) {
+  EXPECT_NEAR(seconds_in_mp4({encoder({48}, {"eng"}), opus(2), encoder({48}, {"eng"}, "-c:a ac3")}), 9.1,
+              0.15);
+}
+
 TEST(ExportedSound, TablesFollowOpusThatChangesItsChannels) {
   const std::vector connections{opus(2), opus(6)};
   const std::vector<Bytes> sent = descriptors_of_sound(join({connections[0], connections[1]}));

@@ -69,6 +69,38 @@ TEST(OddEncoders, ACutFromOpenGopsDecodesFromItsKeyframeOn) {
       << "a .ts has the encoder's bytes";
 }
 
+TEST(OddEncoders, AFileDecodesPastALossAndCopiesTheOtherKeyframeIntervals) {
+  constexpr std::size_t kPicture = std::size_t{64} * 96;
+  const Bytes whole = encoder({96}, {"eng"}, "-qp 8");
+  const Bytes sent = decoded(whole);
+  std::vector<Bytes> inputs{without(whole, kVideoPid, 31, 38)};
+  for (const std::pair<int, int>& lost : {std::pair{25, 3}, {26, 0}, {30, 1}, {49, 1}}) {
+    int seen = 0;
+    inputs.push_back(edited(whole, kVideoPid, [&](int count, ByteSpan /*packet*/) {
+      return count != lost.first || seen++ != lost.second;
+    }));
+  }
+  for (const Bytes& input : inputs) {
+    SCOPED_TRACE(&input - inputs.data());
+    const Scratch scratch;
+    ASSERT_EQ(export_recording(event_of({input}), scratch / "all.mp4"), Omissions{});
+    const Bytes got = decoded(contents(scratch / "all.mp4"));
+    ASSERT_GE(got.size() / kPicture, pictures_of(input).size() - 1);
+    EXPECT_TRUE(std::ranges::equal(ByteView{got}.first(25 * kPicture), ByteView{sent}.first(25 * kPicture)));
+    EXPECT_TRUE(std::ranges::equal(ByteView{got}.last(25 * kPicture), ByteView{sent}.last(25 * kPicture)));
+  }
+}
+
+TEST(OddEncoders, EachChunkOfASiteOfOpenGopsDecodesByItself) {
+  const Bytes whole = encoder({48}, {"eng"}, "-x264opts open-gop=1:b-adapt=0:bframes=3:keyint=24");
+  const Scratch scratch;
+  ASSERT_EQ(past::export_site(event_of({whole}), scratch / "site"), Omissions{});
+  Bytes got;
+  for (int chunk = 1; chunk <= 4; ++chunk)
+    got = join({got, decoded(contents(scratch / fmt::format("site/r0/{}.ts", chunk)))});
+  expect_near(got, decoded(whole), std::size_t{64} * 48, 3);
+}
+
 TEST(OddEncoders, AFileShowsEachPictureInItsShapeThoughThePixelsChangeTheirs) {
   for (const std::string codec :
        {"libx264", "libx265 -x265-params log-level=none:pools=none:open-gop=0", "mpeg2video"}) {

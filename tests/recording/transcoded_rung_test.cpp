@@ -221,6 +221,15 @@ TEST(TranscodedRung, SlidesThatNoTranscoderKeptUpWithAreInEveryExport) {
   EXPECT_EQ(frames_of(site)["72p"].size(), 32);
 }
 
+// Input that is adopted after a crash has no rungs and no tables, and may hold a later connection.
+TEST(TranscodedRung, IsMadeOfInputThatNoTranscoderHasSeen) {
+  const Bytes first = source("-bf 2", kScrolling, 6);
+  const Bytes second = source("-bf 0", kScrolling + std::string{",hflip"}, 4);
+  const Bytes adopted = without(without(second, kPatPid, 0, INT32_MAX), kPmtPid, 0, INT32_MAX);
+  expect_whole_rung(event_of({transcoded(first, 200, {120, kPictures}), adopted, transcoded(first)}),
+                    Exported{event_of({first, second, first})}.file);
+}
+
 TEST(TranscodedRung, WithoutRoomToMakeItAgainItIsCopiedAndItsHoleNamed) {
   const Bytes ladder = without(transcoded(source()), kRungPid, 102, 150);
   const Exported got{event_of({ladder}), {.rung = "72p", .neighbor = "/no/such/folder/file"}};

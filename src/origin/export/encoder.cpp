@@ -5,6 +5,7 @@
 
 #include "media/pes_writer.h"
 #include "media/table_writer.h"
+#include "origin/export/complaints.h"
 #include "origin/export/draft_file.h"
 #include "platform/os/pipe.h"
 
@@ -15,17 +16,17 @@ constexpr int kPid = 0x100;
 
 Result<Child> start_ffmpeg(const std::string& flags, const Fd& input, const Fd& output, const Fd& log) {
   Command command{.input = input.get(), .output = output.get(), .errors = log.get()};
-  std::istringstream words{"ffmpeg -nostdin -loglevel error -copyts -f mpegts -i pipe:0 " + flags +
+  std::istringstream words{"ffmpeg -nostdin -loglevel level+error -copyts -f mpegts -i pipe:0 " + flags +
                            " pipe:1"};
   for (std::string word; words >> word;) command.words.push_back(word);
   return Child::start(command);
 }
 
 Result<> wait_for(Child& ffmpeg, const Fd& log) {
-  if (ffmpeg.wait().ok()) return {};
-  std::string said = text_of(log);
-  said.erase(said.find_last_not_of('\n') + 1);
-  return fail("FFmpeg has failed: {}", said.substr(said.rfind('\n') + 1));
+  const bool exited_well = ffmpeg.wait().ok();
+  const Complaints complaints{text_of(log)};
+  if (exited_well && !complaints.tell_of_io_error()) return {};
+  return fail("FFmpeg has failed: {}", complaints.reason());
 }
 
 Bytes tables_for(ElementaryStream stream) {
@@ -94,6 +95,11 @@ Result<> Encoder::finish(const Sink& visit) {
   if (size < 0) return fail_errno("cannot read what FFmpeg has written");
   pass_on(reader.flush());
   return outcome;
+}
+
+std::optional<std::string> Encoder::complaint() const {
+  const Complaints complaints{text_of(log_)};
+  return complaints.own.empty() ? std::nullopt : std::optional{complaints.own.front()};
 }
 
 Result<PictureShape> shape_of(const Splitter::Unit& keyframe, const Path& neighbor) {

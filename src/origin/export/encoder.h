@@ -27,6 +27,8 @@ class Encoder {
   void add(const Splitter::Unit& unit);
   // The units have their times on the timeline.
   Result<> finish(const Sink& visit);
+  // After that: the first thing that it has failed to decode.
+  [[nodiscard]] std::optional<std::string> complaint() const;
 
  private:
   Child ffmpeg_;

@@ -1,15 +1,28 @@
 #include "origin/export/remade.h"
 
-#include "media/opus_layout.h"
 #include "origin/export/draft_file.h"
 #include "platform/os/pipe.h"
 
 namespace mixcast {
 namespace {
 
-// It fills the gaps, and avoids the layouts that browsers do not know.
-constexpr const char* kSoundFlags =
-    "-af aresample=48000:async=1:min_hard_comp=0.04,aformat=channel_layouts=mono|stereo|5.1|7.1 -c:a aac";
+// The best of those formats, and at least stereo at 48 kHz, since the headers of HE-AAC tell half of both.
+std::string flags_for(const std::set<SoundFormat>& formats) {
+  int rate = 48'000;
+  int most = 0;
+  for (const SoundFormat& format : formats) {
+    rate = std::max(rate, format.sample_rate);
+    most = std::max(most, format.channels);
+  }
+  const int channels = most <= 2 ? 2 : most <= 6 ? 6 : 8;
+  // Browsers know no other layouts. A single format may have more channels than its headers tell.
+  const char* layouts = formats.size() == 1 ? "stereo|5.1|7.1"
+                        : channels == 2     ? "stereo"
+                        : channels == 6     ? "5.1"
+                                            : "7.1";
+  return fmt::format("-af aresample={}:async=1:min_hard_comp=0.04,aformat=channel_layouts={} -c:a aac {}",
+                     rate, layouts, most == 0 ? "" : fmt::format("-b:a {}k", 96 * channels));
+}
 
 std::string flags_for(const Remake& remake, const Splitter::Unit& first) {
   const std::int64_t origin = first.shown_at() - Encoder::kFirstTime;
@@ -78,26 +91,30 @@ Result<Remade::Frames> Remade::make_pictures(std::span<const Remake> remakes,
   return frames;
 }
 
-Result<Remade::Frames> Remade::make_sound(std::size_t track, const Reader& read) {
+Result<Remade::Frames> Remade::make_sound(std::size_t track, const std::set<SoundFormat>& formats,
+                                          const Reader& read, std::optional<std::string>& complaint) {
   Frames frames;
   std::unique_ptr<Encoder> encoder;
-  std::pair<std::string, int> format;
+  std::optional<SoundFormat> format;
   const auto finish = [&]() -> Result<> {
+    if (!encoder) return {};
     const std::size_t before = frames.size();
-    return !encoder ? Result<>{} : encoder->finish([&](AccessUnit frame, int type) {
+    const auto take = [&](AccessUnit frame, int type) {
       // Each FFmpeg pads both ends of its sound.
       if (!frames.empty() && frame.pts < frames.back().pts + frames.back().duration / 2) return Result<>{};
       frame.keyframe = frames.size() == before;
       return keep(frame, type, frames);
-    });
+    };
+    return encoder->finish(take).map([&] { complaint = complaint ? complaint : encoder->complaint(); });
   };
   const auto add = [&](const Splitter::Unit& unit) -> Result<> {
     if (unit.group || unit.track != track) return {};
-    // FFmpeg keeps to its input's first codec, and first layout of Opus.
-    const std::pair own{unit.stream().codec(), opus_layout(unit.stream())};
-    if (std::exchange(format, own) != own) {
+    // FFmpeg keeps to its input's first codec and layout of Opus, and misdates a change of the sampling rate.
+    const std::optional<SoundFormat> own = sound_format(unit);
+    const bool changes = own && std::exchange(format, own).value_or(*own) != own;
+    if (!encoder || changes) {
       if (auto finished = finish(); !finished) return finished;
-      auto next = Encoder::start(unit, kSoundFlags, neighbor_);
+      auto next = Encoder::start(unit, flags_for(formats), neighbor_);
       if (!next) return fail("{}", next.error());
       encoder = std::move(*next);
     }
@@ -129,6 +146,7 @@ std::optional<EventTime> first_undecoded(const Remake& remake, std::span<const P
                                          const Remade::Frames& frames) {
   constexpr std::int64_t kFewFrames = kTsTicksPerSecond / 4;
   for (const std::size_t input : remake.inputs) {
+    if (groups[input].has_loss) continue;
     for (const std::int64_t time : groups[input].times) {
       const auto near = std::ranges::lower_bound(frames, time - kFewFrames, {}, &Remade::Frame::pts);
       if (remake.from <= time && time < remake.until &&

@@ -26,8 +26,9 @@ class Remade {
 
   Result<Frames> make_pictures(std::span<const Remake> remakes, std::span<const PictureGroup> groups,
                                const Reader& read);
-  // All of that surveyed track, as AAC.
-  Result<Frames> make_sound(std::size_t track, const Reader& read);
+  // All of that surveyed track, as AAC. What FFmpeg cannot decode becomes silence, and gets a `complaint`.
+  Result<Frames> make_sound(std::size_t track, const std::set<SoundFormat>& formats, const Reader& read,
+                            std::optional<std::string>& complaint);
   [[nodiscard]] Result<Splitter::Unit> read(const Frame& frame, std::size_t track,
                                             const ElementaryStream& stream) const;
 
@@ -39,7 +40,7 @@ class Remade {
   off_t size_ = 0;
 };
 
-// The birth of the first group of which more than a few frames are not among those.
+// The birth of the first group of which more than a few frames are not among those. A loss excuses it.
 [[nodiscard]] std::optional<EventTime> first_undecoded(const Remake& remake,
                                                        std::span<const PictureGroup> groups,
                                                        const Remade::Frames& frames);

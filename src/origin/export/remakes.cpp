@@ -142,6 +142,27 @@ bool RemakePlanner::is_misshapen(std::size_t index) {
   return std::max(stretch, 1 / stretch) > kUnseenStretch;
 }
 
+std::vector<bool> RemakePlanner::find_unplayable(std::span<const std::size_t> own, bool has_opening) {
+  std::vector<bool> found(own.size());
+  for (std::size_t at = 0; at < own.size(); ++at) {
+    const PictureGroup& each = group(own[at]);
+    // The pictures behind such a keyframe speak of some that a decoder which begins there has never had.
+    const bool is_bad_entry = each.has_keyframe && !each.is_closed &&
+                              (at == 0 || !goes_on(own[at - 1], own[at]) || needs_.is_sought);
+    const bool stops_browsers =
+        needs_.is_strict && syntax_of(each) == Syntax::kH264 && (is_bad_entry || each.has_loss);
+    const bool follows_remade = at == 0 ? has_opening : found[at - 1];
+    found[at] = stops_browsers || is_misshapen(own[at]) || (follows_remade && !each.is_closed);
+  }
+  // New pictures also begin where old ones need none before them. Older codecs are not spliced at all.
+  for (std::size_t at = own.size() - 1; at > 0; --at) {
+    const PictureGroup& each = group(own[at]);
+    const bool needs_earlier = !each.is_closed && (!each.has_keyframe || goes_on(own[at - 1], own[at]));
+    if (found[at] && (needs_earlier || syntax_of(each) == Syntax::kPes)) found[at - 1] = true;
+  }
+  return found;
+}
+
 Result<std::vector<Remake>> RemakePlanner::of_unplayable(const std::set<std::size_t>& opening) {
   const std::vector<std::size_t> own{reel_.chosen().begin(), reel_.chosen().end()};
   std::vector<Remake> remakes;
@@ -159,24 +180,14 @@ Result<std::vector<Remake>> RemakePlanner::of_unplayable(const std::set<std::siz
                                    first->pixel_width, first->pixel_height, reshaped),
                        encoder(own.front())});
   }
-  // Nothing else is sure to be spliced to new pictures, so all of any other codec becomes H.264.
-  const bool takes_all =
-      syntax_of(group(own.front())) == Syntax::kPes &&
-      (!opening.empty() || std::ranges::any_of(own, [&](auto each) { return is_misshapen(each); }));
-  bool is_remaking = !opening.empty();
+  const std::vector<bool> is_unplayable = find_unplayable(own, !opening.empty());
   for (std::size_t at = 0; at < own.size(); ++at) {
+    if (!is_unplayable[at]) continue;
     const PictureGroup& each = group(own[at]);
-    const bool follows = at > 0 && goes_on(own[at - 1], own[at]);
-    // A decoder may give up there, since the next pictures speak of some that it has never had.
-    const bool is_bad_entry = needs_.is_strict && !follows && each.has_keyframe && !each.is_closed &&
-                              syntax_of(each) == Syntax::kH264;
-    const bool extends = is_remaking && follows && each.sample == group(own[at - 1]).sample;
-    is_remaking = takes_all || is_bad_entry || is_misshapen(own[at]) || (is_remaking && !each.is_closed);
-    if (!is_remaking) continue;
-    if (!extends && (each.has_keyframe || at == 0 || remakes.empty())) {
-      if (follows && !each.is_closed && !remakes.empty()) remakes.back().inputs.insert(own[at]);
+    const bool goes_on_remade = at > 0 && is_unplayable[at - 1] && each.previous == own[at - 1];
+    if (!goes_on_remade ||
+        (each.has_keyframe && (!goes_on(own[at - 1], own[at]) || each.sample != group(own[at - 1]).sample)))
       remakes.push_back({.from = each.begins(), .filters = "null" + reshaped, .encoder = encoder(own[at])});
-    }
     remakes.back().inputs.insert(own[at]);
     remakes.back().until = each.times.back() + 1;
   }

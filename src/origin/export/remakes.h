@@ -19,11 +19,10 @@ struct Remake {
 // Plans the remakes of one video track.
 class RemakePlanner {
  public:
-  // A track `is_strict` unless it goes into a .ts. It then has to begin with an IDR picture. With `one_shape`
-  // its container states one shape for all pixels.
   struct Needs {
-    bool is_strict = false;
-    bool one_shape = false;
+    bool is_strict = false;  // Browsers get it, whose decoders give up at the first error.
+    bool is_sought = false;  // Only they do, and they begin at any keyframe.
+    bool one_shape = false;  // Its container states one shape for all pixels.
   };
 
   RemakePlanner(const Splitter& survey, const Lineups& lineups, const Reel& reel, Needs needs, Path neighbor)
@@ -54,6 +53,8 @@ class RemakePlanner {
   // Returns the filters that give pixels the shape of most of the track's, if it must have one.
   [[nodiscard]] std::string reshaping();
   [[nodiscard]] bool is_misshapen(std::size_t index);
+  // For each of those groups, which make up the track.
+  [[nodiscard]] std::vector<bool> find_unplayable(std::span<const std::size_t> own, bool has_opening);
   void declare_sets(std::vector<Remake>& remakes) const;
 
   const Splitter& survey_;

@@ -185,9 +185,11 @@ void Remux::add_video(Reel& reel, Track track, const Lineups& lineups, const Ord
   if (track.units > 0) tracks_.push_back(std::move(track));
 }
 
-void Remux::remake_sound(std::size_t surveyed, Track& track) {
-  inform("browsers play only AAC in ADTS and MPEG audio from a site, so the sound is encoded anew");
-  auto frames = remade_.make_sound(surveyed, reader());
+void Remux::remake_sound(std::size_t surveyed, const std::string& why, Track& track) {
+  inform(why + ", so it is encoded anew");
+  std::optional<std::string> complaint;
+  auto frames = remade_.make_sound(surveyed, track.formats, reader(), complaint);
+  if (complaint) holes_.push_back("FFmpeg says: " + *complaint);
   if (!frames) return holes_.push_back("the sound could not be encoded anew: " + frames.error());
   Track anew{{.stream = {.type = frames->front().stream_type}, .pes_stream = PesPacket::kAudioStream}};
   if (const std::string code = track.stream.language(); !code.empty()) {
@@ -261,6 +263,10 @@ std::size_t Remux::choose_copy(std::size_t original) {
 }
 
 void Remux::choose_sound_and_data(const Lineups& lineups, const Order& order) {
+  const bool is_refused = !order.follows_codecs && std::ranges::any_of(tracks_, [](const Track& video) {
+    return video.codec_change.has_value();
+  });
+  const bool may_remake = order.why_sound_is_remade && !is_refused;
   for (std::size_t index = 0; index < survey_.tracks().size(); ++index) {
     const Track track{survey_.tracks()[index], "", survey_.tracks()[index].units};
     if (track.original || (!track.of_main_program && !lineups.has_ladder())) continue;
@@ -269,7 +275,8 @@ void Remux::choose_sound_and_data(const Lineups& lineups, const Order& order) {
       const Splitter::Track& sound = survey_.tracks()[chosen];
       if (sound.units == 0) continue;
       Track& added = tracks_.emplace_back(Track{sound, "", sound.units});
-      if (order.needs_web_sound && !sound.suits_browsers) remake_sound(chosen, added);
+      if (const auto why = may_remake ? order.why_sound_is_remade(sound) : std::nullopt)
+        remake_sound(chosen, *why, added);
       if (added.remade.empty()) tracks_of_surveyed_.emplace(chosen, tracks_.size() - 1);
     } else if (order.keeps_data) {
       tracks_of_surveyed_.emplace(index, tracks_.size());

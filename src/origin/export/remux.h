@@ -20,7 +20,8 @@ class Remux {
     bool follows_codecs = false;  // A site can change them, and a file cannot.
     RungNamer namer;
     RemakePlanner::Needs needs;
-    bool needs_web_sound = false;  // What browsers cannot play from MPEG-TS becomes AAC.
+    // If it gives a reason for a track of sound, that becomes AAC.
+    std::function<std::optional<std::string>(const Splitter::Track&)> why_sound_is_remade;
     // What is encoded anew waits in that file's folder.
     Path neighbor = "/var/tmp/mixcast-export";
   };
@@ -60,7 +61,7 @@ class Remux {
   [[nodiscard]] std::size_t choose_copy(std::size_t original);
   [[nodiscard]] Remade::Reader reader() const;
   void remake(const Result<std::vector<Remake>>& remakes, const std::string& what, Reel& reel, Track& track);
-  void remake_sound(std::size_t surveyed, Track& track);
+  void remake_sound(std::size_t surveyed, const std::string& why, Track& track);
   void add_video(Reel& reel, Track track, const Lineups& lineups, const Order& order, bool with_opening);
   void name_lacks(const Reel& reel, const std::string& rung, bool may_be_holes);
   void name_other_videos(const Lineups& lineups);

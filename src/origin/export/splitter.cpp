@@ -5,6 +5,7 @@
 #include <boost/container_hash/hash.hpp>
 
 #include "media/audio_frame.h"
+#include "media/opus_layout.h"
 #include "media/silence.h"
 #include "origin/export/excerpt.h"
 
@@ -91,6 +92,20 @@ std::vector<ByteView> parts_of(ByteView picture) {
 }
 
 int aac_format(ByteView adts) { return (adts[2] & 0xfd) << 8 | (adts[3] & 0xc0); }
+
+std::optional<SoundFormat> sound_format(const Splitter::Unit& unit) {
+  const ElementaryStream& stream = unit.stream();
+  if (stream.syntax() == ElementaryStream::Syntax::kAdts && unit.bytes.size() > 3) {
+    const int code = aac_format(unit.bytes);
+    return SoundFormat{stream.codec(), code, read_adts_header(unit.bytes).sample_rate, code >> 6 & 7};
+  }
+  // The higher codes of Opus give each channel a stream of its own.
+  if (!is_mpeg_audio(stream))
+    return SoundFormat{stream.codec(), opus_layout(stream), 0, opus_layout(stream) & 15};
+  const auto frames = whole_frames_in(unit.bytes);
+  if (frames.empty()) return std::nullopt;
+  return SoundFormat{stream.codec(), 0, frames.front().sample_rate, unit.bytes[3] >> 6 == 3 ? 1 : 2};
+}
 
 std::string name_codec_change(const ElementaryStream& from, const ElementaryStream& to, EventTime born) {
   return fmt::format("the encoder changed from {} to {} at {}", from.codec(), to.codec(),
@@ -249,6 +264,7 @@ void Splitter::add_picture(Unit unit, std::size_t video) {
   const auto [latest, is_first] = group_of_pid_.try_emplace(unit.pid);
   std::size_t& index = latest->second;
   const std::int64_t time = unit.dts + unit.shift;
+  const bool follows_loss = !is_first && groups_[index].ends_damaged && !unit.keyframe;
   if (!is_first) groups_[index].has_seam |= unit.follows_seam;
   if (is_first || unit.keyframe || groups_[index].tables != tables_ || groups_[index].part != unit.part ||
       time > groups_[index].times.back() + kTsTicksPerSecond) {
@@ -259,6 +275,8 @@ void Splitter::add_picture(Unit unit, std::size_t video) {
   group.last_unit = count_;
   group.last_dts = time;
   group.has_seam |= unit.follows_seam;
+  group.has_loss |= follows_loss || unit.is_torn;
+  group.ends_damaged = unit.damaged;
   group.bytes += std::ssize(unit.bytes);
   group.stamped += unit.stamped ? 1 : 0;
   group.times.push_back(time + ticks_between(unit.dts, unit.pts));
@@ -291,9 +309,7 @@ void Splitter::add_sound(Unit unit) {
   if (!place(unit, static_cast<int>(unit.track)) || unit.bytes.empty() || !merge(unit)) return;
   Track& track = tracks_[unit.track];
   const ElementaryStream& stream = unit.stream();
-  if (stream.syntax() == ElementaryStream::Syntax::kAdts && unit.bytes.size() > 3)
-    track.aac_formats.insert(aac_format(unit.bytes));
-  track.suits_browsers &= stream.syntax() == ElementaryStream::Syntax::kAdts || is_mpeg_audio(stream);
+  if (const auto format = sound_format(unit)) track.formats.insert(*format);
   if (!track.codec_change && stream.codec() != track.stream.codec()) {
     // RTMP's tables may announce AAC before the first frame tells otherwise.
     if (track.units > 0) track.codec_change = name_codec_change(track.stream, stream, unit.born);

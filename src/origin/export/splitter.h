@@ -25,10 +25,22 @@ struct PictureGroup {
   std::int64_t bytes = 0;
   std::size_t sample = 0;  // Among the splitter's: a picture with the same headers.
   bool is_closed = false;  // It begins with an IDR picture, so it can follow any encoder's pictures.
-  bool has_seam = false;   // The take changes inside it, or at either end.
+  bool has_loss = false;   // One of its pictures is torn, or some are missing before one.
+  bool ends_damaged = false;
+  bool has_seam = false;  // The take changes inside it, or at either end.
 
   // When its first picture is shown that needs no earlier group.
   [[nodiscard]] std::int64_t begins() const { return times[leading]; }
+};
+
+// What FFmpeg and players expect to stay the same in a track of sound. What its headers do not tell is 0.
+struct SoundFormat {
+  std::string codec;
+  int code = 0;  // aac_format() or opus_layout().
+  int sample_rate = 0;
+  int channels = 0;
+
+  auto operator<=>(const SoundFormat&) const = default;
 };
 
 // Splits archived MPEG-TS into the access units of all its tracks, on one unbroken timeline, and keeps the
@@ -44,9 +56,8 @@ class Splitter {
     bool of_main_program = false;
     std::optional<std::size_t> original;  // Of another program's sound: the first's of that language.
     std::int64_t units = 0;
-    std::set<int> aac_formats;                // A file can describe only one.
+    std::set<SoundFormat> formats;            // A file can describe only one.
     std::optional<std::string> codec_change;  // The first, in the organizer's words.
-    bool suits_browsers = true;               // All of its sound is AAC in ADTS, or MPEG audio.
     // Of sound: its first unit, and by their count the first and each that follows a gap.
     Bytes first_unit;
     struct Onset {
@@ -133,6 +144,8 @@ class Splitter {
 
 // What follows each of a picture's start codes.
 [[nodiscard]] std::vector<ByteView> parts_of(ByteView picture);
+// Nothing for MPEG audio that begins inside a frame.
+[[nodiscard]] std::optional<SoundFormat> sound_format(const Splitter::Unit& unit);
 // The profile, sampling rate and channels.
 [[nodiscard]] int aac_format(ByteView adts);
 // In the organizer's words.

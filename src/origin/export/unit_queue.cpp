@@ -1,5 +1,7 @@
 #include "origin/export/unit_queue.h"
 
+#include "origin/join/pes_losses.h"
+
 namespace mixcast {
 namespace {
 
@@ -79,6 +81,10 @@ void UnitQueue::read(const TsPacket& packet) {
   if (is_listed) {
     Track& track = tracks_[pid];
     track.unbroken &= !reading.follows_gap;
+    if (reading.follows_gap && !(packet.starts_unit() && track.is_stuffed) && !track.unfinished.empty() &&
+        track.unfinished.back() != nullptr)
+      track.unfinished.back()->is_torn = true;
+    if (!packet.payload().empty()) track.is_stuffed = joiner::is_stuffed(packet);
     track.pes_stream = packet.pes_stream().value_or(track.pes_stream);
     if (reading.spoils_pes && reading.kind == Kind::kAudio) broken_sound_.push_back(born_);
   }

@@ -22,6 +22,7 @@ class UnitQueue {
     bool unbroken = false;        // Nothing is known to be missing since its track's unit before.
     bool follows_tables = false;  // No picture has begun since the last tables.
     bool follows_seam = false;    // It is the main video's first picture from another take.
+    bool is_torn = false;         // It is `damaged`, and no encoder that begins anew explains that.
     bool is_foreign = false;      // It is of another program, whose clock is far from the main one's.
     bool precedes_leap = false;   // It has the timestamps to which the main video is about to leap.
     std::int64_t pause = 0;       // For how many ticks its track may have stood still around it.
@@ -47,6 +48,7 @@ class UnitQueue {
   struct Track {
     bool unbroken = false;
     std::uint8_t pes_stream = 0;
+    bool is_stuffed = false;  // Its latest packet, which so ends a PES packet.
     std::deque<Entry*> unfinished;
     // Of the units that have left the queue.
     std::optional<std::int64_t> dts;

@@ -20,6 +20,14 @@ std::vector<int> tracks_named(const std::string& master, const std::string& rung
   return pids;
 }
 
+std::optional<std::string> why_browsers_cannot_play(const Splitter::Track& sound) {
+  for (const SoundFormat& format : sound.formats) {
+    if (format.codec != "AAC" && format.codec != "MPEG audio")
+      return fmt::format("the sound is {}, which browsers do not play from a site", format.codec);
+  }
+  return std::nullopt;
+}
+
 class SiteExport {
  public:
   SiteExport(const Remux& remux, const Path& folder) : remux_(remux), folder_(folder) {
@@ -81,8 +89,9 @@ Result<Omissions> export_site(const StreamPlayer& play, const Path& folder, Remu
   fs::create_directories(folder, error);
   if (error) return fail("--site: cannot make {}: {}", folder.string(), error.message());
   if (!fs::is_empty(folder, error)) return fail("--site: {} is not empty", folder.string());
-  order.every_rung = order.keeps_data = order.follows_codecs = order.needs.is_strict = order.needs_web_sound =
-      true;
+  order.every_rung = order.keeps_data = order.follows_codecs = true;
+  order.needs = {.is_strict = true, .is_sought = true};
+  order.why_sound_is_remade = why_browsers_cannot_play;
   order.neighbor = folder / "index.html";
   const auto write = [&](const Remux& remux) {
     return SiteExport{remux, folder}.run().map([&] { return remux.holes(); });
