@@ -25,14 +25,14 @@ groups:
           summary: Viewers are waiting, and the encoder sends nothing.
 
       - alert: MixcastViewersLate
-        expr: mixcast_audience_on_time_ratio < 0.99
+        expr: mixcast_audience_on_time_ratio < 0.99 unless mixcast_audience_trouble == 0
         for: 30s
         labels: { severity: critical }
         annotations:
           summary: Viewers play less than 99% of the video on time.
 
       - alert: MixcastViewersWaiting
-        expr: mixcast_audience_playing_ratio < 0.9 and irate(mixcast_origin_published_segments_total[5m]) > 0
+        expr: mixcast_audience_playing_ratio < 0.9 and irate(mixcast_origin_published_segments_total[5m]) > 0 unless mixcast_audience_trouble == 0
         for: 30s
         labels: { severity: critical }
         annotations:
@@ -65,6 +65,13 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: A relay that was named with --relay is not there.
+
+      - alert: MixcastEdgesFull
+        expr: mixcast_full_regions > 0
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: The edges of a region are nearly full. The control room says where to add one.
 
       - alert: MixcastLittleSlack
         expr: mixcast_audience_decode_age_slowest_seconds > 0.8 * mixcast_playback_delay_seconds

@@ -1,4 +1,4 @@
-const color = (name) => getComputedStyle(document.body).getPropertyValue(`--${name}`).trim();
+const color = (name) => getComputedStyle(document.body).getPropertyValue(`--${name}`).trim() || name;
 
 const axis = (more) => ({
   stroke: color("faint"),
@@ -16,7 +16,7 @@ export function chart(element, lines) {
   const size = () => ({ width: element.clientWidth, height: element.clientHeight });
   const series = lines.map(([name], index) => ({
     stroke: color(name),
-    fill: index === 0 ? `${color(name)}1f` : undefined,
+    fill: index === 0 && lines.length < 3 ? `${color(name)}1f` : undefined,
     width: 2,
     points: { show: false },
   }));

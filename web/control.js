@@ -1,6 +1,7 @@
 import { chart } from "./charts.js";
-import { follow, order } from "./control_api.js";
+import { follow, order, read } from "./control_api.js";
 import { showPage } from "./control_settings.js";
+import { count, element, figure, percent } from "./figures.js";
 import { byId, rate, seconds, show } from "./page.js";
 import { showPreview } from "./preview.js";
 
@@ -11,10 +12,13 @@ let shown; // The last status. Each button names the event or the term that the 
 showPreview();
 
 const charts = [
-  chart(byId("audience-chart"), [["blue", (s) => s.viewers]]),
+  chart(byId("audience-chart"), [
+    ["blue", (s) => s.viewers],
+    ["amber", (s) => s.stalled],
+  ]),
   chart(byId("age-chart"), [
-    ["blue", (s) => (s.playing ? s.decode_p50_ms : null)],
-    ["amber", (s) => (s.playing ? s.decode_p99_ms : null)],
+    ["blue", (s) => (s.playing && s.decode_p50_ms) || null],
+    ["amber", (s) => (s.playing && s.decode_p99_ms) || null],
   ]),
   chart(byId("supply-chart"), [
     ["green", (s) => s.supply_kbps / 1000],
@@ -26,26 +30,32 @@ const charts = [
   ]),
 ];
 
-function element(tag, ...children) {
-  const made = document.createElement(tag);
-  made.append(...children);
-  return made;
-}
-
 const size = (mb) => (mb < 1000 ? `${mb} MB` : `${(mb / 1000).toFixed(mb < 10_000 ? 1 : 0)} GB`);
 const span = (s) => (s < 7200 ? `${Math.floor(s / 60)} min` : s < 172_800 ? `${Math.floor(s / 3600)} h` : `${Math.floor(s / 86_400)} days`);
 
+function showAudience({ audience, state }, { waiting, browsers, relays }) {
+  const recent = audience.last_minute;
+  const kinds = { stalled: audience.stalled, joining: audience.joining, "paused or rewound": audience.away, "not measured": audience.unmeasured, "waiting for a place": waiting, "in browsers": browsers };
+  const others = Object.entries(kinds).flatMap(([kind, number]) => (number ? `, ${count(number)} ${kind}` : [])).join("");
+  const absent = audience.viewers ? "not measured" : "";
+  show({
+    audience: count(audience.viewers),
+    "audience-note": `${count(audience.playing)} playing${others}${relays ? `; also ${relays} ${relays === 1 ? "relay" : "relays"}` : ""}`,
+    "on-time": figure(audience.on_time, (share) => percent(share, 2)),
+    "on-time-note": audience.on_time === null ? absent : figure(recent.bad_minutes_share, (share) => `${percent(share, 1)} bad minutes lately`, ""),
+    start: figure(recent.start_p50_ms, seconds),
+    "start-note": figure(recent.start_p95_ms, (ms) => `median of ${count(recent.starts)} in the last minute; 95% within ${seconds(ms)}`, "none measured in the last minute"),
+    bitrate: figure(recent.bitrate_kbps, rate),
+    "bitrate-note": figure(recent.delay_mean_ms, (ms) => `${seconds(ms)} behind live`, absent),
+    share: figure(recent.peers_share, percent),
+  });
+  byId("audience-note").classList.toggle("bad", state !== "live" && audience.stalled > 0);
+  byId("on-time").classList.toggle("bad", (audience.on_time ?? 1) < 0.99);
+}
+
 function showFigures(status, now) {
   const ifReported = (text) => (now.playing ? text : "–");
-  const waiting = now.waiting ? `, ${now.waiting.toLocaleString("en")} waiting for a place` : "";
-  const browsers = now.browsers ? `, ${now.browsers.toLocaleString("en")} in browsers` : "";
   show({
-    audience: now.viewers.toLocaleString("en"),
-    "audience-note": `${now.playing.toLocaleString("en")} playing${waiting}${browsers}${now.relays ? `, ${now.relays} ${now.relays === 1 ? "relay" : "relays"}` : ""}`,
-    age: ifReported(`${now.decode_p50_ms} ms`),
-    "age-note": now.playing ? `median; 99% within ${now.decode_p99_ms} ms` : "",
-    "on-time": ifReported(`${(Math.floor(now.on_time * 1e4) / 100).toFixed(2)}%`),
-    "on-time-note": status.delay_ms ? `played ${seconds(status.delay_ms)} behind live` : "each at its own delay",
     supply: now.need_kbps ? `${(now.supply_kbps / now.need_kbps).toFixed(1)} ×` : "–",
     "supply-note": `${rate(now.supply_kbps)} for ${rate(now.need_kbps)}, counting up to 8 viewers an address`,
     load: `${Math.round((100 * now.origin_kbps) / status.uplink_kbps)}%`,
@@ -57,8 +67,6 @@ function showFigures(status, now) {
   });
   byId("net-figure").hidden = status.net_cap_kbps === null;
   const flag = (id, bad) => byId(id).classList.toggle("bad", bad);
-  flag("audience-note", status.state === "failing" && now.playing < now.viewers);
-  flag("on-time", now.playing > 0 && now.on_time < 0.99);
   flag("supply", now.supply_kbps < now.need_kbps);
   flag("disk", now.disk_lasts_s >= 0 && now.disk_lasts_s < 3600);
 }
@@ -82,12 +90,17 @@ function drainButton({ name, drained }) {
 }
 
 function showDistribution({ rungs = [], edges = [], servers_kbps = 0, watched_kbps = 0 } = {}) {
-  const percent = (share) => `${Math.round(100 * share)}%`;
   showTable("rungs", rungs.map((rung) => [rung.name, rate(rung.kbps), rung.viewers, rung.climbing, rung.lacking, rung.carriers, rung.open_to]));
-  const figures = (edge) => (edge.connected ? [edge.viewers, edge.http_viewers, edge.room, percent(edge.busy), rate(edge.sending_kbps)] : ["gone", "–", "–", "–", "–"]);
+  const figures = (edge) => (edge.connected ? [edge.viewers, edge.http_viewers, figure(edge.on_time, (share) => percent(share, 1)), percent(edge.load), edge.room, rate(edge.sending_kbps), edge.region ?? "–"] : ["gone", ...Array(6).fill("–")]);
   showTable("edges", edges.map((edge) => [edge.name, ...figures(edge), drainButton(edge)]));
+  // Viewers lean on the edges, whatever upload they have to spare.
+  const serving = edges.filter(({ connected, drained }) => connected && !drained);
+  const load = serving.reduce((sum, edge) => sum + edge.load, 0) / (serving.length || 1);
+  [byId("supply-figure").hidden, byId("edge-figure").hidden] = [serving.length > 0, serving.length === 0];
+  byId("edge-load").classList.toggle("bad", load >= 0.85);
   show({
-    share: watched_kbps ? percent(servers_kbps / watched_kbps) : "–",
+    "edge-load": percent(load),
+    "edge-load-note": `room for ${count(serving.reduce((sum, edge) => sum + edge.room, 0))} more viewers`,
     "share-note": watched_kbps ? `origin and edges send ${rate(servers_kbps)}, a CDN would ${rate(watched_kbps)}` : "",
   });
 }
@@ -100,6 +113,22 @@ function addressRow({ label, text, secret }) {
   code.textContent = secret ? text.replaceAll(secret, "•".repeat(12)) : text;
   code.dataset.secret = text;
   return row;
+}
+
+const reportOf = (id) => `event_report.html?event=${id}`;
+
+let listedFor; // The event, as it was when the ended ones were last listed.
+async function showEnded({ event, export_command }) {
+  if (listedFor === (listedFor = JSON.stringify(event))) return;
+  const answer = await read("events");
+  if (!answer) return void (listedFor = undefined);
+  const rows = answer.events.filter(({ state, recording }) => state === "ended" && recording).slice(-5).reverse().map(({ id, recording }) => {
+    const row = addressRow({ label: `To export event ${id}`, text: `${export_command} --event ${recording} --out event-${id}.mp4` });
+    row.querySelector("h2").append(" · ", Object.assign(element("a", "its report"), { href: reportOf(id), target: "_blank" }));
+    return row;
+  });
+  byId("ended").replaceChildren(...rows);
+  byId("ended").hidden = rows.length === 0;
 }
 
 const adviceRow = (text, className) => Object.assign(element("li", text), { className });
@@ -155,6 +184,9 @@ follow("status?samples=600", (status) => {
   byId("notices").replaceChildren(...status.notices.map(noticeRow).reverse());
   byId("standby").hidden = !status.standby;
   if (status.standby) showStandby(status.standby);
+  Object.assign(byId("report"), { href: reportOf(status.event.id), hidden: status.event.id === 0 });
+  showEnded(status);
+  showAudience(status, status.samples.at(-1));
   showFigures(status, status.samples.at(-1));
   for (const draw of charts) draw(status.samples);
 });

@@ -11,8 +11,8 @@ let answeredOrders = 0;
  * @param {string} path
  * @returns {Promise<any>}
  */
-function read(path) {
-  return fetch(`../api/v1/${path}`, { headers, signal: AbortSignal.timeout(3000) })
+export function read(path, patienceMs = 3000) {
+  return fetch(`../api/v1/${path}`, { headers, signal: AbortSignal.timeout(patienceMs) })
     .then((answer) => (answer.ok ? answer.json() : null))
     .catch(() => null);
 }

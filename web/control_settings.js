@@ -30,14 +30,19 @@ export function showPage(page) {
   field("remove-poster").hidden = !page.poster;
 }
 
+const acknowledge = (/** @type {string} */ text) => (field("saved").textContent = text);
+
 for (const id of ["title", "starts-at"]) field(id).addEventListener("input", () => unsaved.add(id));
+field("page").addEventListener("input", () => acknowledge(""));
 field("page").addEventListener("submit", async (event) => {
   event.preventDefault();
+  acknowledge("");
   const sent = new Map(Array.from(unsaved, (id) => [id, field(id).value]));
   const start = sent.get("starts-at");
   const outcome = await order("PATCH", "page", { title: sent.get("title")?.trim(), starts_at: start === "" ? null : start && new Date(start).toISOString() });
-  if (outcome === null) return;
-  // Whether it was taken or refused, the field shows what is stored, unless the organizer has typed on.
+  if (!outcome) return;
+  acknowledge("Saved.");
+  // The field shows what is stored, unless the organizer has typed on.
   for (const [id, value] of sent) {
     if (field(id).value !== value) continue;
     unsaved.delete(id);
@@ -47,10 +52,10 @@ field("page").addEventListener("submit", async (event) => {
 field("poster").addEventListener("change", async () => {
   const picture = field("poster").files?.[0];
   if (picture && picture.size > MAX_POSTER_BYTES) alert(`That picture has ${Math.ceil(picture.size / 1000)} kB. Choose one of at most ${MAX_POSTER_BYTES / 1000} kB.`);
-  else if (picture) await order("PUT", "poster", picture);
+  else if (picture && (await order("PUT", "poster", picture))) acknowledge("The poster is saved.");
   field("poster").value = "";
 });
-field("remove-poster").addEventListener("click", () => order("DELETE", "poster"));
+field("remove-poster").addEventListener("click", async () => (await order("DELETE", "poster")) && acknowledge("The poster is removed."));
 
 field("new-key").addEventListener("click", async () => {
   const key = Array.from(crypto.getRandomValues(new Uint8Array(12)), (byte) => byte.toString(16).padStart(2, "0")).join("");

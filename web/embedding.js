@@ -1,16 +1,18 @@
 // The page's half of <mixcast-player> (component/). Any site may embed it, so it tells nothing that the frame does not show,
-// but for the cues of the video that it shows.
+// but for the cues of the video that it shows, and how well that plays.
 
 import { CHOICES } from "./player/menu.js";
 import { storage } from "./storage.js";
 
 const isName = (value) => typeof value === "string" && /^[\w-]{1,12}$/.test(value);
 
-export function serveEmbedder(screen, sharing) {
+export function serveEmbedder(screen, sharing, meter) {
   const { controls } = screen.player;
   document.body.classList.add("embedded");
 
   screen.player.cues.onCue = (cue) => parent.postMessage({ mixcastCue: cue }, "*");
+
+  setInterval(() => parent.postMessage({ mixcastStats: meter.stats }, "*"), 1000);
 
   let place = null; // A `currentTime` that waits for rewind to be on offer.
   let wantsReplay = false; // That is on offer a moment after the end.

@@ -9,6 +9,7 @@ import { hex } from "./player/bytes.js";
 import { HlsPlayer } from "./player/hls_player.js";
 import { maxHeightFor } from "./player/wish.js";
 import { loadRewind } from "./rewind/on_demand.js";
+import { Report } from "./report.js";
 import { Screen } from "./screen.js";
 import { Sharing } from "./sharing.js";
 import { storage } from "./storage.js";
@@ -39,6 +40,9 @@ const screen = new Screen(() => supply.openVideo());
 const watchdog = new Watchdog();
 const sharing = new Sharing(byId("sharing"), () => peer?.limitUpload(uploadLimit()));
 const hlsSearch = new HlsSearch(link?.id, ticket);
+// The server that has fed the page knows best where its trouble is. A relay tells the origin only how many it has.
+const report = new Report(link, () => [relays.includes(supply?.site) ? undefined : supply?.site, ...(screen.event.edges ?? []), ...reportSites]);
+const reportSites = link ? [...new Set([...linkedSites().filter((site) => !relays.includes(site)), ...relays])] : [];
 let peer = null; // The viewer in the mesh. Its code is fetched behind the first picture.
 let breakage = { count: 0, retryAt: -Infinity }; // Of viewers, since one was last connected.
 let hasConnected = false; // By any verified way.
@@ -111,6 +115,7 @@ function joinMesh() {
     else if (meshStatus.connected) breakage.count = 0;
     steer();
   });
+  own.setReportsElsewhere(report.isHeard);
   supply.follow(own);
 }
 
@@ -214,8 +219,17 @@ function statusWithoutMesh() {
   return { state: supply.isRefused ? "unsupported" : "joining" };
 }
 
+function tellReport() {
+  const status = screen.live;
+  const inMesh = status.state === "live" ? !status.fromEdge && !status.playsStreamed : Boolean(meshStatus?.connected);
+  const delayMs = status.delay_ms + 1000 * screen.player.bufferS;
+  report.note({ state: screen.state, rung: screen.rung, delayMs, videoComes: status.state === "live", inMesh, byHls: Boolean(hls), supplied: supply?.counters, meshed: meshStatus ?? undefined });
+  peer?.setReportsElsewhere(report.isHeard);
+}
+
 // Ten times a second, and whenever there is news.
 function steer() {
+  tellReport();
   if (hls) followHls();
   considerRewind();
   considerRest();
@@ -255,8 +269,9 @@ function handleEvent(event) {
 
 addEventListener("hashchange", () => location.reload());
 addEventListener("pagehide", leave);
+addEventListener("pagehide", () => report.leave());
 addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
-if (window.parent !== window) serveEmbedder(screen, sharing);
+if (window.parent !== window) serveEmbedder(screen, sharing, report.meter);
 
 screen.update({ state: link ? "joining" : "link" });
 if (link) {

@@ -45,6 +45,10 @@ export class Screen {
     for (const id of WAYS) byId(id).hidden = id !== way;
   }
 
+  get live() {
+    return this.#live;
+  }
+
   // Call ten times a second.
   update(live) {
     this.#live = live;

@@ -2,11 +2,12 @@
 //
 // A real origin and its standby send a ladder of 10.3 Mbit/s (times SCALE) to stand-in edges of 32 shards, which report a
 // million viewers in all. All are 40 ms apart, with 0.1% loss. There is a handover, and then the acting origin is killed.
-// The status must count the million throughout. Each edge must get every segment of every rung, but for the takeover's pause
+// The status and the report must count the million throughout. Each edge must get every segment of every rung, but for the takeover's pause
 // of at most 3 s, in which the successor may record and not send (docs/standby.md).
 import assert from "node:assert/strict";
 import { join } from "node:path";
 
+import { Api } from "../../tests/product/api.mjs";
 import { credentialFor } from "../../tests/product/edges.mjs";
 import { Show, sleep, until } from "../../tests/product/harness.mjs";
 import { Internet, isolate } from "../../tests/product/internet.mjs";
@@ -103,6 +104,8 @@ await Show.of(async (show) => {
   counts.push(...(await measure("through a takeover", [first])));
   const to = Date.now();
   await sleep(4000);
+  const { all } = await new Api(first.control).get("events/1/report");
+  assert.ok(all.peak_viewers === VIEWERS && all.played_s > (VIEWERS * (to - from)) / 1000, "the report miscounted");
   await Promise.all(edges.map((edge) => edge.stop()));
 
   const published = pair.servers.flatMap(({ record }) => record.of("published")).filter(({ at }) => at > from && at < to).sort((a, b) => a.at - b.at);

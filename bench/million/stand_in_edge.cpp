@@ -28,8 +28,27 @@ ShardStats shard_with(int viewers, std::size_t rungs, Duration age) {
                                 .browsers = viewers},
                    .room = 50,
                    .bytes_sent = static_cast<std::uint64_t>(to_seconds(age) * 75'000 * viewers)};
-  for (std::size_t i = 0; i < rungs; ++i)
+  Headcount& heads = stats.experience.heads;
+  heads.playing = viewers;
+  heads.on_time_ppm = heads.votes = heads.playing_votes = heads.on_time_votes = viewers * Headcount::kMillion;
+  const auto usage_of = [&](std::int64_t count) {
+    const std::int64_t ms = count * (age / 1ms);
+    return Usage{.played_ms = ms,
+                 .minutes = ms / 60'000,
+                 .delay_ms_s = 2 * ms,
+                 .played_kb = ms / 2,
+                 .server_kb = ms / 10,
+                 .peer_kb = ms / 2};
+  };
+  for (std::size_t i = 0; i < rungs; ++i) {
     stats.audience.ladder.rungs.push_back({.viewers = static_cast<int>((viewers + i) / rungs)});
+    heads.rungs[kTopRung + i] = stats.audience.ladder.rungs.back().viewers;
+    stats.experience.totals.rungs[kTopRung + i] = usage_of(heads.rungs[kTopRung + i]);
+  }
+  for (std::size_t i = 0; i < heads.devices.size(); ++i) {
+    heads.devices[i] = static_cast<std::int64_t>((viewers + i) / heads.devices.size());
+    stats.experience.totals.devices[i] = usage_of(heads.devices[i]);
+  }
   return stats;
 }
 
@@ -38,6 +57,7 @@ Result<> run(const EventLink& link, const EdgeConfig& config, int viewers) {
   feeder.relay_uplink = config.feeder_uplink();
   feeder.wants_seals = true;
   feeder.all_rungs = true;
+  feeder.reports_elsewhere = true;
   Registration registration{real_crypto(), link.channel, config.credential, feeder.trackers, fresh_seed()};
   std::optional<Coordinator> coordinator;
   const Instant began = host_now();

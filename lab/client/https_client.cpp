@@ -46,6 +46,11 @@ class HttpsClient::Connection {
     asked_ = true;
   }
 
+  void forget_response() {
+    response_ = {};
+    asked_ = false;
+  }
+
   bool turn() {
     if (!closed_) exchange();
     return response_.has_message() || (asked_ && has_failed());
@@ -100,6 +105,8 @@ HttpsClient::Request HttpsClient::get(Instant /*now*/, const Address& server, st
   connections_.at(request)->ask(target);
   return request;
 }
+
+void HttpsClient::keep(Request request) { connections_.at(request)->forget_response(); }
 
 void HttpsClient::close(Request request) { connections_.erase(request); }
 

@@ -19,6 +19,9 @@ class HttpsClient final : public web::Client {
   bool turn();
   void add_interest(std::vector<pollfd>& sockets) const;
 
+  // In place of close(), once the response has come: the next request to its server takes the connection.
+  void keep(Request request);
+
   void preconnect(Instant now, const Address& server) override;
   Request get(Instant now, const Address& server, std::string target) override;
   void close(Request request) override;

@@ -45,6 +45,7 @@ void EdgeHost::measure(Instant now, Coordinator::Survey& survey) {
   const Duration elapsed = now - std::exchange(measured_, now);
   survey.shards.front().busy = udp_load_.note(elapsed, loop_.worked());
   survey.http_viewers = site_.stats(now).viewers;
+  survey.http_experience.heads.unmeasured = survey.http_viewers;
   survey.http_booked = site_.stats(now).rate;
   survey.http_bytes = server_.bytes_sent();
   survey.http_busy = web_load_.note(elapsed, server_.worked());

@@ -169,6 +169,12 @@ Result<> check_site(const EdgeOptions& options) {
   return check_web(options.web);
 }
 
+std::string check_region(const std::string& name) {
+  return name.size() <= tracking::kMaxRegionBytes
+             ? ""
+             : fmt::format("give at most {} bytes", tracking::kMaxRegionBytes);
+}
+
 void add_capacity_flags(CLI::App& command, EdgeConfig& config) {
   add_kbps(
       command, "--upload-kbps", [&](Rate rate) { config.uplink = rate; },
@@ -234,6 +240,11 @@ void add_edge_command(CLI::App& app) {
       .add_option("--public-host", flags->public_host,
                   "Where viewers reach this host; by default where the trackers see it")
       ->type_name("HOST");
+  command
+      .add_option("--region", flags->config.region,
+                  "Where it is, for the control room and the event's report")
+      ->type_name("NAME")
+      ->check(check_region);
   add_web(command, flags->options.web, "Also serve the HTTP stream, HLS and the safety net");
   command
       .add_option("--web-url", flags->options.web_url,

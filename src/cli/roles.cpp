@@ -76,8 +76,9 @@ Result<> check_credential(TrackerOptions& options, const std::string& text) {
 }
 
 Result<> start_tracker(TrackerOptions options, const Report& report) {
-  options.each_second = [&](Instant, Tracker& tracker) {
-    report(tracker_vitals(tracker, tracker.audience()));
+  options.each_second = [&, pulse = Pulse{}](Instant now, Tracker& tracker) mutable {
+    pulse.note(now, tracker.figures());
+    report(tracker_vitals(tracker, tracker.audience(), pulse));
   };
   return run_tracker(options);
 }

@@ -23,6 +23,7 @@ std::optional<std::string> ailment_of(const EdgeStatus& status) {
 
 Vitals edge_vitals(const EdgeStatus& status) {
   const tracking::EdgeReport& report = status.report;
+  const Headcount& heads = status.figures.experience.heads;
   ShardStats all;
   for (const Coordinator::ShardStatus& shard : status.shards) {
     all.lanes += shard.stats.lanes;
@@ -33,9 +34,10 @@ Vitals edge_vitals(const EdgeStatus& status) {
   return {{resting(status.is_drained || status.is_idle),
            {"edge_shards", "Shards, each with a thread and a UDP port.", status.shards.size()},
            {"edge_viewers", "Viewers in the shards' meshes.", report.audience.viewers},
-           {"edge_http_viewers", "Other viewers, by HTTP.", report.audience.http_viewers},
-           {"edge_playing_ratio", "The share of the meshes' viewers that have a picture.",
-            report.audience.playing_share},
+           {"edge_http_viewers", "Other viewers, by HTTP.", heads.outside_mesh()},
+           {"edge_playing_ratio", "The share of the viewers that have a picture.", heads.playing_share()},
+           {"edge_load_ratio", "Of its line, CPU or seats, whichever is scarcest: 0 at rest, 1 when full.",
+            status.figures.load},
            {"edge_room_viewers", "How many more joiners the shards would admit now.",
             std::accumulate(report.rooms.begin(), report.rooms.end(), 0)},
            {"edge_lanes", "Lanes that the edge pushes itself. Six make one stream.", all.lanes},

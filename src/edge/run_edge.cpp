@@ -1,5 +1,6 @@
 #include "edge/run_edge.h"
 
+#include "base/rate_meter.h"
 #include "edge/http/relay_site.h"
 #include "edge/page_documents.h"
 #include "edge/shard/feeder.h"
@@ -81,7 +82,7 @@ class EdgeHost {
     relay.wrap = [&](Viewer& viewer) {
       feeder_ = &viewer;
       coordinator_.emplace(host_now(), config_, viewer, registration_);
-      if (site_) earlier_http_bytes_ = site_->load().bytes_sent;
+      if (site_) earlier_ = {site_->load(), site_->stats().hls_bytes};
       auto node = std::make_unique<Feeder>(viewer, registration_,
                                            [this](Instant now, bool draining) { survey(now, draining); });
       running = node.get();
@@ -96,6 +97,9 @@ class EdgeHost {
     auto socket = UdpSocket::bind(feeder_port_);
     if (!socket) return fail("{}", socket.error());
     const tracking::EdgeReport report{.first_shard = coordinator_->report().first_shard, .url = url()};
+    // The totals stay, for an origin that has yet to hear them.
+    const Totals totals = coordinator_->figures().experience.totals;
+    RateMeter replay;
     coordinator_.reset();
     if (site_) site_->end_streams();
     registration_.set_report(report);
@@ -103,7 +107,9 @@ class EdgeHost {
     Loop loop{*socket, feeder};
     for (const Instant began = host_now(); !feeder.finished() && standing_;) {
       loop.turn(kNever);
-      tell_status({.report = report, .is_idle = true});
+      const tracking::Figures figures = figures_at_rest(totals, replay);
+      registration_.set_figures(figures);
+      tell_status({.report = report, .figures = figures, .is_idle = true});
       if (site_) tend_site({}, {});
       // Earlier answers may be to the feeder's reports, which do not ask for the edition.
       const auto edition = registration_.edition_since(std::max(began + 1s, host_now() - 1s));
@@ -114,6 +120,16 @@ class EdgeHost {
     return {};
   }
 
+  // Pages still tell of their last seconds, and some watch the replay.
+  tracking::Figures figures_at_rest(const Totals& at_end, RateMeter& replay) {
+    tracking::Figures figures{.region = config_.region, .experience = {.totals = at_end}};
+    if (!site_) return figures;
+    figures.experience.totals += site_->stats().experience.totals.since(survey_.http_experience.totals);
+    replay.note(host_now(), site_->load().bulk_bytes);
+    if (replay.rate() > Rate{}) figures.load = config_.load_of(replay.rate(), site_->load().busy);
+    return figures;
+  }
+
   [[nodiscard]] bool is_drained() const { return registration_.bulletin().is_drained(); }
 
   void survey(Instant now, bool draining) {
@@ -121,9 +137,13 @@ class EdgeHost {
     survey_ = {.wall_clock = wall_clock(), .draining = draining, .url = url()};
     for (ShardThread& shard : shards_) survey_.shards.push_back(shard.status());
     if (site_) {
-      survey_.http_viewers = site_->stats().viewers;
-      survey_.http_booked = site_->stats().rate;
-      survey_.http_bytes = site_->load().bytes_sent - earlier_http_bytes_;
+      const SiteStats stats = site_->stats();
+      survey_.http_viewers = stats.viewers;
+      survey_.http_booked = stats.rate;
+      survey_.http_bytes = site_->load().bytes_sent - earlier_.load.bytes_sent;
+      survey_.hls_bytes = stats.hls_bytes - earlier_.hls_bytes;
+      survey_.past_bytes = site_->load().bulk_bytes - earlier_.load.bulk_bytes;
+      survey_.http_experience = stats.experience;
       survey_.http_busy = site_->load().busy;
       survey_.http_handshaking = survey_.http_busy - site_->load().serving;
     }
@@ -132,7 +152,7 @@ class EdgeHost {
     for (ShardThread& shard : shards_) shard.update(plan.conditions);
     if (!site_) return;
     site_->set_stream_bandwidth(plan.stream_bandwidth, plan.bandwidth_to_resume);
-    tend_site(plan, coordinator_->report().sending);
+    tend_site(plan, coordinator_->live_sending());
     if (std::exchange(site_is_drained_, draining) != draining) draining ? site_->drain() : site_->resume();
   }
 
@@ -156,6 +176,7 @@ class EdgeHost {
 
   void take_stock(const ViewerStats& stats, Instant last_media) {
     tell_status({.report = coordinator_->report(),
+                 .figures = coordinator_->figures(),
                  .shards = survey_.shards,
                  .has_stream = host_now() - last_media < 1s,
                  .ticket_flaw = stats.ticket_flaw,
@@ -182,7 +203,11 @@ class EdgeHost {
   Registration registration_;
   std::deque<ShardThread> shards_;
   std::optional<RelaySite> site_;
-  std::uint64_t earlier_http_bytes_ = 0;  // The site outlives each coordinator, whose meters begin at zero.
+  // The site outlives each coordinator, whose meters begin at zero.
+  struct {
+    http::Load load;
+    std::uint64_t hls_bytes = 0;
+  } earlier_;
   const Viewer* feeder_ = nullptr;
   std::optional<Coordinator> coordinator_;
   Coordinator::Survey survey_;
@@ -216,6 +241,7 @@ Result<> run_edge(const EdgeOptions& options, const EdgeConfig& config, ViewerCo
   feeder.relay_uplink = config.feeder_uplink();
   feeder.wants_seals = true;
   feeder.all_rungs = true;
+  feeder.reports_elsewhere = true;
   EdgeHost host{options, config, feeder};
   return host.open_shards().and_then([&] { return host.open_site(); }).and_then([&] {
     return host.run(feeder);

@@ -11,6 +11,7 @@ namespace mixcast {
 struct EdgeStatus {
   tracking::EdgeStanding standing{};
   tracking::EdgeReport report;
+  tracking::Figures figures;
   std::vector<Coordinator::ShardStatus> shards;
   StreamSite::Stats http;
   std::uint64_t past_bytes = 0;

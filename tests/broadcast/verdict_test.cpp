@@ -2,11 +2,27 @@
 
 #include <gmock/gmock.h>
 
+#include "edge/tracker/tally.h"
+
 namespace mixcast {
 namespace {
 
 using testing::HasSubstr;
 using Door = Conditions::Door;
+
+// Of a hundred viewers, each at a site of its own.
+Headcount audience_with(double playing_share, double on_time_share) {
+  Tally tally;
+  for (int i = 0; i < 100; ++i) {
+    Tally::Site site;
+    Tally::Account account;
+    const bool plays = i < 100 * playing_share;
+    tally.hear({}, site, account,
+               {.state = plays ? ViewerReport::State::kPlaying : ViewerReport::State::kJoining,
+                .on_time = on_time_share});
+  }
+  return tally.sums().heads;
+}
 
 struct Judging : testing::Test {
   Verdict after(int seconds) {
@@ -24,16 +40,16 @@ struct Judging : testing::Test {
 
 TEST_F(Judging, AGoodShowIsGreenAndAMomentsTroubleChangesNothing) {
   EXPECT_EQ(after(9).state, "live");
-  now.playing_share = 0.2;
+  now.heads = audience_with(0.2, 1);
   EXPECT_EQ(after(4).state, "live");
-  now.playing_share = 1;
+  now.heads = audience_with(1, 1);
   EXPECT_EQ(after(9).ailment, std::nullopt);
   EXPECT_EQ(judge.take_news().size(), 1);
 }
 
 TEST_F(Judging, AShortageThatBlacksOutViewersIsRedAndNamesItsCause) {
   now.stream = Rate::kbps(6000);
-  now.on_time_share = 0.05;
+  now.heads = audience_with(1, 0.05);
   now.uplink_assumed = true;
   const Verdict verdict = after(5);
   EXPECT_EQ(verdict.state, "failing");
@@ -43,8 +59,24 @@ TEST_F(Judging, AShortageThatBlacksOutViewersIsRedAndNamesItsCause) {
 }
 
 TEST_F(Judging, ViewersWhoAreKeptWaitingCountThoughTheOthersPlayAll) {
-  now.playing_share = 0.6;
+  now.heads = audience_with(0.6, 1);
   EXPECT_THAT(after(5).ailment.value(), HasSubstr("40% of the viewers have no picture"));
+}
+
+TEST_F(Judging, FullEdgesAreAmberAndTheCureIsAnEdgeInTheirRegion) {
+  now.edges = {{"eu", 1}, {"eu", 0.9}, {"us", 1.4}, {"us", 0.3}};
+  const Verdict verdict = after(5);
+  EXPECT_EQ(verdict.badge, "Edges are full");
+  EXPECT_THAT(verdict.advice.at(0).text, HasSubstr("Add an edge in eu:"));
+  now.heads = audience_with(1, 0.5);
+  EXPECT_THAT(after(5).ailment.value(), HasSubstr("The edges are full. Add an edge in eu:"));
+  now.edges = {{"eu", 0.2}};
+  EXPECT_THAT(after(5).ailment.value(), testing::Not(HasSubstr("relay")));
+}
+
+TEST_F(Judging, AStandbyWithoutItsPrimaryAndEtcdNamesTheCure) {
+  now.standby = standby::Status{.no_failover = "etcd does not answer (refused)", .lacks_etcd = true};
+  EXPECT_THAT(advise(now).at(0).text, HasSubstr("Start etcd again"));
 }
 
 TEST_F(Judging, WhatViewersDoNotFeelIsAmberButHealthy) {

@@ -16,7 +16,7 @@ function(cores_of name result)
   if(name MATCHES "^lab.ProcessMode.ASmallMesh|^product.(strangers|watch_page|page_ladder_faults|page_menus|ladder_inputs)$")
     set(cores 3)  # A shaped mesh; seven attackers beside an event; several browsers; six events at once.
   elseif(name IN_LIST browser_scripts OR name MATCHES "^(lab.(ProcessMode|Machines)|system.*SharedUplink)"
-         OR name MATCHES "^product.(demo|relay|safety_net|transcoder|last_pictures|api_standby|two_server_encoder)$")
+         OR name MATCHES "^product.(audience_figures|demo|relay|safety_net|transcoder|last_pictures|api_standby|two_server_encoder)$")
     set(cores 2)
   elseif(name MATCHES "^(product|system)\\.")
     set(cores 1)

@@ -48,6 +48,12 @@ test("a missing input is told, also to an audience that is all on HTTP", async (
 test("viewers without a picture, and a closed port, are told", () =>
   assertFiring({ ...ON_AIR, audience_playing_ratio: "0+0", reached_from_outside: "0+0" }, ["MixcastNotReached", "MixcastViewersWaiting"]));
 
+test("the audience's alerts follow the badge, and full edges are told", async () => {
+  const oneStalls = { ...ON_AIR, audience_playing_ratio: "0.8+0", audience_on_time_ratio: "0.9+0" };
+  await assertFiring({ ...oneStalls, audience_trouble: "0+0" }, []);
+  await assertFiring({ ...oneStalls, audience_trouble: "1+0", full_regions: "1+0" }, ["MixcastEdgesFull", "MixcastViewersLate", "MixcastViewersWaiting"]);
+});
+
 test("a server that rests is not called unhealthy", async () => {
   await assertFiring({ healthy: "0+0", resting: "1+0" }, []);
   await assertFiring({ healthy: "0+0", resting: "0+0" }, ["MixcastUnhealthy"]);

@@ -18,6 +18,7 @@ test("a browser plays through an edge, and through another when that one dies", 
     const playsAt = async (edge) => {
       await until("the edge pushes all six lanes to one viewer", async () => (await edge.metric("viewers")) === 1 && (await edge.metric("lanes")) === 6);
       await untilLive(page, 3000);
+      await until("the page reports to that edge", async () => (await show.controlRoom()).distribution.edges.some(({ url, on_time }) => url === edge.url && on_time !== null));
     };
     await playsAt(first);
 
@@ -27,5 +28,5 @@ test("a browser plays through an edge, and through another when that one dies", 
     const killed = Date.now();
     await playsAt(second);
     console.log(`fresh pictures from the second edge ${Date.now() - killed} ms after the first was killed`);
-    assert.deepEqual(page.troubles.filter((trouble) => !trouble.includes("/stream/")), []);
+    assert.deepEqual(page.troubles.filter((trouble) => !/\/stream\/|\/report\?/.test(trouble)), []);
   }));

@@ -8,6 +8,21 @@ import { broadcastLoop as broadcast, PHONE, visitSite } from "./sites.mjs";
 
 const story = (name, tell) => test(name, { skip: !hasWasm }, () => Show.of(tell));
 
+story("a site gets the fan's figures as `stats`, and a break is a stall", async (show) => {
+  await show.makeClip("clip.ts", 60);
+  await show.broadcast("--input", `udp://${show.origin}:5000`, "--upload-kbps", 20_000, "--no-port-mapping");
+  const encoder = show.ffmpeg(`-re -i clip.ts -c copy -f mpegts udp://${show.origin}:5000?pkt_size=1316`);
+  const { player } = await visitSite(show, `src="${show.page}" muted`, PHONE);
+  const next = () => player((element) => new Promise((resolve) => element.addEventListener("stats", () => resolve(element.stats), { once: true })));
+  const playing = await until("it has played", () => next().then((stats) => stats.playedTime > 4 && stats.delay && stats));
+  const kbps = playing.playedBytes / 125 / playing.playedTime;
+  assert.ok(playing.startTime > 0 && kbps > 300 && kbps < 1200 && playing.serverBytes > playing.playedBytes / 2, JSON.stringify(playing));
+  assert.deepEqual([playing.device, playing.peerBytes], ["phone", 0]);
+  await encoder.stop();
+  const stalled = await until("it has stalled", () => next().then((stats) => stats.stalledTime > playing.stalledTime + 2 && stats));
+  assert.deepEqual([stalled.stalls > playing.stalls, stalled.delay, stalled.startTime], [true, null, playing.startTime]);
+});
+
 story("on a phone, a tap on faded buttons only shows them, and upload needs a tap on the switch itself", async (show) => {
   await broadcast(show);
   const { page, player, becomes, frame } = await visitSite(show, `src="${show.page}" muted`, PHONE);

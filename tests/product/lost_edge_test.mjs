@@ -6,11 +6,12 @@ import { Api } from "./api.mjs";
 import { startEdge } from "./edges.mjs";
 import { Show, until } from "./harness.mjs";
 
-test("an edge that dies, in an event or before it, is lost until it is back or drained, and one that is stopped is not", () =>
+test("an edge that dies, in an event or before it, is lost until it is back or drained, also after a restart, and one that is stopped is not", () =>
   Show.of(async (show) => {
     show.atEventEnd = [];
     await show.makeClip("clip.ts", 2);
-    await show.broadcast("--input", `udp://${show.origin}:5000`, "--upload-kbps", 20_000, "--no-port-mapping");
+    const start = () => show.broadcast("--input", `udp://${show.origin}:5000`, "--upload-kbps", 20_000, "--no-port-mapping");
+    const origin = await start();
     const send = () => show.ffmpeg(`-re -stream_loop -1 -i clip.ts -c copy -f mpegts udp://${show.origin}:5000?pkt_size=1316`);
     const [api, encoder] = [new Api(show.control), send()];
     const roomShows = (...expected) =>
@@ -23,8 +24,11 @@ test("an edge that dies, in an event or before it, is lost until it is back or d
     await roomShows("On air", "bern", "oslo", "riga", "rome");
 
     await Promise.all([bern.stop("SIGKILL"), oslo.stop()]);
-    const { state, warnings } = await roomShows("Edge lost", "bern gone", "riga", "rome");
+    const { state, warnings, notices } = await roomShows("Edge lost", "bern gone", "riga", "rome");
     assert.match(`${state}: ${warnings}`, /^impaired: .*edge bern, so/);
+    const news = notices.map(({ text }) => text).join("\n");
+    for (const told of [/No word from edge bern/, /edge oslo has been stopped/]) assert.match(news, told);
+    assert.doesNotMatch(news, /relay/);
     const bernAgain = await startEdge(show, "bern");
     await roomShows("On air", "bern", "riga", "rome");
 
@@ -40,4 +44,12 @@ test("an edge that dies, in an event or before it, is lost until it is back or d
     await roomShows("On air", "bern", "riga gone");
     await bernAgain.stop("SIGKILL");
     await roomShows("Edge lost", "bern gone", "riga gone");
+
+    await api.ok("PATCH", "edges/bern", { drained: true });
+    await roomShows("On air", "bern gone", "riga gone");
+    await api.ok("PATCH", "edges/riga", { drained: false });
+    await roomShows("Edge lost", "bern gone", "riga gone");
+    await origin.stop("SIGKILL");
+    await start();
+    assert.match((await roomShows("Edge lost", "bern gone", "riga gone")).warnings.join(), /edge riga, so/);
   }));

@@ -44,9 +44,13 @@ class Page {
       canRun: () => canRun,
       parseLink: () => ({ trackers, options: new URLSearchParams() }),
       followEvent: (_, onEvent) => (this.#hearSite = onEvent),
+      Report: class {
+        note = nothing;
+      },
       Screen: class {
         constructor() { page.screen = this; }
         event = {};
+        live = {};
         player = { exists: true, use: (player = null) => (page.hls = player), steer: nothing, reopen: () => ++page.reopenings };
         showWay = (way) => (page.way = way);
         rest = nothing;
@@ -70,6 +74,7 @@ class Page {
         constructor() { [page.viewer, page.viewers] = [this, page.viewers + 1]; }
         addEventListener = (_, hear) => (this.onStatus = (status) => hear((this.status = status)));
         wishFor = nothing;
+        setReportsElsewhere = nothing;
         leave = () => (page.viewer = null);
       },
       maxHeightFor: () => 0,

@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { Api } from "./api.mjs";
+import { Api, PNG } from "./api.mjs";
 import { hasWasm, openPage } from "./browser.mjs";
 import { Show, until } from "./harness.mjs";
 
@@ -28,8 +28,8 @@ test("a year of five digits changes no start", () =>
     assert.deepEqual([sent, await api.get("page")], [[], before]);
   }));
 
-test("what is typed during a slow Save is kept, and a refused title gives way to the stored one", () =>
-  inRoom(async (room, api) => {
+test("what is typed during a slow Save is kept, and so is what a refused Save held, until a Save is confirmed", () =>
+  inRoom(async (room, api, dialogs) => {
     await room.route("**/api/v1/page", (route) => room.fill("#title", "Second").then(() => route.continue()), { times: 1 });
     await room.fill("#title", "First");
     await Promise.all([room.waitForResponse("**/api/v1/page"), room.click("#save-page")]);
@@ -37,8 +37,19 @@ test("what is typed during a slow Save is kept, and a refused title gives way to
     await until("the later text is stored", async () => (await api.get("page")).title === "Second");
 
     await room.fill("#title", "x".repeat(201));
+    await room.fill("#starts-at", "2098-06-01T19:00");
     await room.press("#title", "Enter");
-    await until("the form shows the stored title", async () => (await room.inputValue("#title")) === "Second");
+    await until("the organizer is told", () => dialogs.length === 1);
+    await room.focus("#save-page");
+    for (let polls = 0; polls < 2; polls++) await room.waitForResponse("**/api/v1/status*");
+    assert.deepEqual([await room.inputValue("#title"), await room.inputValue("#starts-at"), await room.textContent("#saved")], ["x".repeat(201), "2098-06-01T19:00", ""]);
+    assert.equal((await api.get("page")).title, "Second");
+    await room.fill("#title", "Third");
+    await room.click("#save-page");
+    await until("it is confirmed", async () => (await room.textContent("#saved")) === "Saved.");
+    assert.match((await api.get("page")).starts_at, /^2098/);
+    await room.setInputFiles("#poster", { name: "poster.png", mimeType: "image/png", buffer: PNG });
+    await until("so is a poster", async () => (await room.textContent("#saved")) === "The poster is saved.");
   }));
 
 test("a Save that got no answer keeps its text for the next try, and the link then drops the old title", () =>
@@ -104,7 +115,7 @@ test("a poster that is too large or of another kind is refused in an organizer's
 test("a drained edge that has stopped is shown as gone", () =>
   inRoom(async (room, api) => {
     const status = await api.get("status?samples=1");
-    const idle = { drained: true, viewers: 0, http_viewers: 0, room: 0, busy: 0, sending_kbps: 0 };
+    const idle = { drained: true, viewers: 0, http_viewers: 0, on_time: null, load: 0, room: 0, busy: 0, sending_kbps: 0 };
     status.distribution.edges = [{ ...idle, name: "east", connected: true }, { ...idle, name: "west", connected: false }];
     await room.route("**/api/v1/status*", (route) => route.fulfill({ json: status }));
     await room.waitForSelector("#edges tr");

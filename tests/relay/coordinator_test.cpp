@@ -35,5 +35,26 @@ TEST(Coordinator, TheHandshakesOfThoseWhoAreRefusedTakeNoRoomFromStreams) {
   EXPECT_NEAR(plan.stream_bandwidth.to_kbps(), 100'000 * Shard::kMostBusy / 0.2, 100);
 }
 
+TEST(Coordinator, TheLoadIsZeroAtRestAndCoversHlsRewindAndTheCpu) {
+  const EdgeConfig config{.uplink = Rate::kbps(10'000)};
+  const auto load_with = [&](std::uint64_t Coordinator::Survey::*bytes, int viewers, double busy) {
+    Instant now{1h};
+    const Viewer feeder{now, real_crypto(), {.trackers = {Address::v4(1, 1)}}, {}};
+    Registration registration{real_crypto(), {}, config.credential, {}, {}};
+    Coordinator coordinator{now, config, feeder, registration};
+    Coordinator::Survey survey{
+        .draining = true, .http_busy = busy, .http_experience = {{.unmeasured = viewers}}};
+    for (int second = 0; second < 30; ++second) {
+      if (bytes != nullptr) survey.*bytes += Rate::kbps(8500).bytes_in(1s);
+      coordinator.update(now += 1s, survey);
+    }
+    return coordinator.figures().load;
+  };
+  EXPECT_EQ(load_with(nullptr, 0, 0.02), 0);
+  EXPECT_NEAR(load_with(nullptr, 5, 0.35), 0.5, 0.01);
+  EXPECT_NEAR(load_with(&Coordinator::Survey::hls_bytes, 5, 0), 1, 0.01);
+  EXPECT_NEAR(load_with(&Coordinator::Survey::past_bytes, 0, 0), 1, 0.01);
+}
+
 }  // namespace
 }  // namespace mixcast

@@ -232,7 +232,7 @@ TEST(Attack, NorDoHundredsOfAddressesKeepJoinersFromTheAudience) {
 }
 
 TEST(Attack, OneAddressCannotMakeAGoodShowLookBad) {
-  for (const Presence lie :
+  for (const Presence& lie :
        {Presence{.waiting = true, .shed = true}, {.receiving = true, .on_time_share = 0}}) {
     World world(1);
     world.start_event();

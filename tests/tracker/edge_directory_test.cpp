@@ -17,6 +17,10 @@ class Directory : public testing::Test {
     ++report_.serial;
     return sign_report(real_crypto(), real_crypto().event_key(credential.secret), report_);
   }
+  static SentFigures signed_figures(const Figures& figures) {
+    const auto credential = *EdgeCredential::issue(real_crypto(), kEvent, "paris-1", kExpiry, {2});
+    return sign_figures(real_crypto(), real_crypto().event_key(credential.secret), figures);
+  }
   EdgeStanding hear(const SignedEdgeReport& held, const Address& from = kEdge) {
     return edges_.hear(now_, event_, from, held);
   }
@@ -80,13 +84,43 @@ TEST_F(Directory, AnEdgeGetsJoinersOnlyOnceItHasTheStream) {
 }
 
 TEST_F(Directory, AddsUpTheAudiencesOfThoseThatAreThere) {
-  report_.audience = {.viewers = 900, .playing_share = 1, .http_viewers = 40};
+  report_.audience = {.viewers = 900};
   ASSERT_EQ(hear(signed_report()), EdgeStanding::kListed);
-  const AudienceSummary all = edges_.with_audiences({.viewers = 100, .playing_share = 0.5});
-  EXPECT_EQ(all.viewers + all.http_viewers, 1040);
-  EXPECT_DOUBLE_EQ(all.playing_share, 0.95);
+  edges_.hear_figures(kEdge, signed_figures({.experience = {{.playing = 900, .unmeasured = 40}}}));
+  EXPECT_EQ(edges_.with_audiences({.viewers = 100}).viewers, 1000);
+  Headcount all{.playing = 50, .stalled = 50};
+  all += edges_.headcount();
+  EXPECT_EQ(all.viewers(), 1040);
+  EXPECT_DOUBLE_EQ(all.playing_share(), 0.95);
   edges_.sweep(now_ + 3s);
   EXPECT_EQ(edges_.with_audiences({.viewers = 100}).viewers, 100);
+  EXPECT_EQ(edges_.headcount().viewers(), 0);
+}
+
+TEST_F(Directory, TakesOnlyTheNewestFiguresThatAListedEdgeHasSigned) {
+  const SentFigures old = signed_figures({.serial = 1, .experience = {{.playing = 1}}});
+  edges_.hear_figures(kEdge, old);
+  ASSERT_EQ(hear(signed_report()), EdgeStanding::kListed);
+  EXPECT_EQ(edges_.headcount().viewers(), 0);
+  edges_.hear_figures(kEdge, signed_figures({.serial = 2, .experience = {{.playing = 2}}}));
+  edges_.hear_figures(kEdge, old);
+  SentFigures altered = signed_figures({.serial = 3});
+  altered.figures.experience.heads.stalled = 500;
+  edges_.hear_figures(kEdge, altered);
+  EXPECT_EQ(edges_.headcount().viewers(), 2);
+}
+
+TEST_F(Directory, TheLargestFiguresFitInADatagramAndComeOutAsTheyWent) {
+  Figures figures{.region = std::string(kMaxRegionBytes, 'x'), .load = 1.25};
+  std::uint32_t next = 0;
+  for_each_count([&](auto& count) { count = ++next; }, figures.experience.totals);
+  std::array<std::uint8_t, kMaxDatagram> buffer;
+  const std::size_t size = encode(kEvent.channel, signed_figures(figures), buffer);
+  const Figures read =
+      std::get<SentFigures>(decode(kEvent.channel, ByteView{buffer}.first(size)).value()).figures;
+  EXPECT_EQ(read.load, 1.25);
+  for_each_count([](auto sent, auto come) { EXPECT_EQ(sent, come); }, figures.experience.totals,
+                 read.experience.totals);
 }
 
 }  // namespace

@@ -10,7 +10,7 @@ TEST(Presence, ABrowserThatBeginsToPlayIsCountedBeforeItsNextHeartbeat) {
   world.start_event();
   Host& browser = world.add_browser(0);
   browser.viewer->set_reaches_browsers(true);
-  for (const Presence presence :
+  for (const Presence& presence :
        {Presence{.waiting = true}, {.receiving = true, .waiting = true}, {.receiving = true}}) {
     world.run_for(1s);
     world.call(browser, [&](Instant) { browser.viewer->set_presence(presence); });

@@ -61,6 +61,25 @@ export interface Id3Cue {
 
 export type Cue = Scte35Cue | Id3Cue;
 
+/** What this fan has got since the player loaded its link. Times are in seconds, and null means not measured. */
+export interface PlayerStats {
+  /** Until the first picture. */
+  startTime: number | null;
+  /** Of live video. Pauses and the past are in neither this nor the next. */
+  playedTime: number;
+  stalledTime: number;
+  stalls: number;
+  /** Behind live, now. */
+  delay: number | null;
+  rung: string;
+  device: "computer" | "phone" | "tv";
+  playedBytes: number | null;
+  /** Received from the origin and the edges. */
+  serverBytes: number | null;
+  /** Received from other viewers and relays. */
+  peerBytes: number | null;
+}
+
 export interface MixcastPlayerEventMap extends HTMLElementEventMap {
   statechange: Event;
   /** `volume` or `muted` has changed. */
@@ -73,6 +92,8 @@ export interface MixcastPlayerEventMap extends HTMLElementEventMap {
   cue: CustomEvent<Cue>;
   /** `currentTime`, `seekableFrom` or `duration` has changed. */
   timeupdate: Event;
+  /** `stats` is new, once a second. */
+  stats: Event;
 }
 
 /** Changes take effect, and show in the properties, a moment later. */
@@ -105,6 +126,8 @@ export class MixcastPlayer extends HTMLElement {
   readonly eventTitle: string;
   /** Null if the page's site does not count them. */
   readonly viewers: number | null;
+  /** Null until the page has loaded. */
+  readonly stats: PlayerStats | null;
   /** Whole seconds since the event began. Set it to seek, or to Infinity for live. All three are null until rewind is on offer, and a seek waits for that. */
   currentTime: number | null;
   readonly seekableFrom: number | null;

@@ -49,6 +49,7 @@ export class MixcastPlayer extends (globalThis.HTMLElement ?? Object) {
   #frame = Object.assign(document.createElement("iframe"), { allow: "autoplay; fullscreen; screen-wake-lock", title: "Live stream" });
   #cover = Object.assign(document.createElement("p"), { role: "status" });
   #report = UNKNOWN;
+  #stats = null;
   #wishes = {}; // What was asked before the page could hear it. Null once it can.
   #link = null;
   #place; // The `currentTime` at which a new frame of the same event is to go on.
@@ -90,6 +91,7 @@ export class MixcastPlayer extends (globalThis.HTMLElement ?? Object) {
   get state() { return this.#report.state; }
   get eventTitle() { return this.#report.title; }
   get viewers() { return this.#report.viewers; }
+  get stats() { return this.#stats; }
 
   play() {
     this.#ask({ paused: false });
@@ -153,6 +155,7 @@ export class MixcastPlayer extends (globalThis.HTMLElement ?? Object) {
   #openFrame() {
     clearTimeout(this.#retry);
     this.#frame.remove();
+    this.#stats = null;
     if (!this.#link) return;
     const kept = keep(this.#link, { borrowed: undefined });
     this.#borrowed = kept?.borrowed;
@@ -185,6 +188,8 @@ export class MixcastPlayer extends (globalThis.HTMLElement ?? Object) {
     if (data?.mixcastStore?.sharing === false) for (const player of players) player.#followSharing();
     this.#borrowed = data?.mixcastBorrowed ?? this.#borrowed;
     if (data?.mixcastCue) this.dispatchEvent(new CustomEvent("cue", { detail: data.mixcastCue }));
+    if (data?.mixcastStats) this.#stats = data.mixcastStats;
+    if (data?.mixcastStats) this.dispatchEvent(new Event("stats"));
     if (!data?.mixcast) return;
     clearTimeout(this.#retry);
     const wishes = this.#wishes;

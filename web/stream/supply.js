@@ -217,7 +217,7 @@ export class Supply {
     const { id, channel } = this.#link;
     const ticket = this.#link.options.get("ticket");
     const query = ticket ? `${options}&ticket=${encodeURIComponent(ticket)}` : options; // URLSearchParams would escape its "~".
-    return new Connection(`${site}stream/${id}`, query, verifierFor(Uint8Array.from(channel)));
+    return new Connection(`${site}stream/${id}`, `${query}&reports=1`, verifierFor(Uint8Array.from(channel)));
   }
 
   /** @type {(onChange: () => void) => import("./rules.js").Driver} */

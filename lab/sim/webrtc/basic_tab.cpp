@@ -1,5 +1,7 @@
 #include "lab/sim/webrtc/basic_tab.h"
 
+#include <charconv>
+
 namespace mixcast::lab::webrtc {
 
 constexpr Duration kTick = 20ms;
@@ -53,9 +55,14 @@ void BasicTab::offer(Id id, const Gathering& gathering) {
 
 std::optional<BasicTab::Answer> BasicTab::read_answer(const std::string& sdp) {
   const auto theirs = browser::Endpoint::from_offer(sdp);
-  if (theirs->candidates.empty()) return std::nullopt;
+  if (!theirs || theirs->candidates.empty()) return std::nullopt;
   const auto& [host, port] = theirs->candidates.front();
-  return Answer{{*Address::parse(host + ":" + port), static_cast<std::uint16_t>(std::stoi(theirs->user))},
+  const auto address = Address::parse(host + ":" + port);
+  std::uint32_t connection = 0;
+  const char* const end = theirs->user.data() + theirs->user.size();
+  // A real browser's call goes unanswered: its user name is no number, and its address may be a name.
+  if (!address || std::from_chars(theirs->user.data(), end, connection).ptr != end) return std::nullopt;
+  return Answer{{*address, static_cast<std::uint16_t>(connection)},
                 sdp.find("setup:passive") != std::string::npos};
 }
 

@@ -2,12 +2,9 @@
 
 #include "base/crypto/hex.h"
 #include "platform/http/assets.h"
+#include "platform/http/framing.h"
 
 namespace mixcast {
-
-// A player asks for the playlist at least once a chunk.
-constexpr Duration kPlayerGone = 15s;
-constexpr std::size_t kMaxPlayers = 100'000;
 
 namespace {
 
@@ -47,6 +44,7 @@ void PageSite::set_event(const std::optional<EventState>& event) {
   }
   stream_.set_event(event);
   if (!event) return;
+  reports_.set_event(event);
   event_ = event;
   tell_hls(*event);
   if (event->secrets) hls_door_.set_secrets(*event->secrets);
@@ -64,6 +62,7 @@ void PageSite::tell_hls(const EventState& event) {
 void PageSite::forget_event() {
   stream_.forget_event();
   restart_hls();
+  reports_.set_event({});
   event_.reset();
   event_id_ = 0;
 }
@@ -72,6 +71,7 @@ void PageSite::add(Instant now, const Body& body) {
   if (body.header().id < first_) return;
   hls_is_stale_ = hls_is_stale_ && body.header().size == 0;
   if (body.header().size != 0) newest_ = std::max(newest_, body.index().first);
+  reports_.note_video(now);
   stream_.add(now, body);
   hls_.add(now, body);
 }
@@ -113,8 +113,17 @@ void PageSite::set_route(const StreamSite::Route& route) {
 void PageSite::tick(Instant now) {
   doors_.exchange(now);
   stream_.tick(now, wall_clock());
-  std::erase_if(hls_players_, [&](const auto& player) { return now - player.second > kPlayerGone; });
+  hls_players_.tick(now);
+  reports_.tick(now);
   if (past_) past_->tick(now);
+}
+
+SiteStats PageSite::stats(Instant now) const {
+  SiteStats stats{stream_.stats(now), reports_.sums(), hls_players_.bytes()};
+  stats.experience.heads.unmeasured = stats.unmeasured + hls_players_.players();
+  stats.experience.totals.unmeasured_kb =
+      static_cast<std::int64_t>((stats.unmeasured_bytes + stats.hls_bytes) / 1000);
+  return stats;
 }
 
 http::Response PageSite::respond(const http::Request& request) {
@@ -126,6 +135,7 @@ http::Response PageSite::respond(const http::Request& request) {
             .body = description_.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace),
             .cache = "public, max-age=1"};
   }
+  if (request.path == folder_ + "report") return reports_.respond(host_now(), wall_clock(), request);
   if (poster_ && request.path == folder_ + "poster")
     return {.type = poster_->type, .shared_body = http::SharedBody{poster_->bytes, poster_}};
   const std::string hls_folder = std::string{kHlsRoot} + folder_.substr(1);
@@ -140,7 +150,7 @@ http::Response PageSite::serve_hls(const http::Request& request) {
                                                : !event_ && request.path.ends_with(".ts"))
     return {.status = 503, .body = "this server has no live video\n", .cache = "no-store"};
   // The origins may only be restarting, and a player that is refused would not come back.
-  const bool waits = outage_ == Outage::kUnknown && hls_players_.contains({request.from.ip});
+  const bool waits = outage_ == Outage::kUnknown && hls_players_.has_player_at(request.from);
   if (outage_ != Outage::kNone && !waits && request.path.ends_with(kHlsPlaylistName)) {
     // Some players give up at the first refusal, and the video may be back in a moment, or after a restart.
     return {.status = 503,
@@ -150,8 +160,8 @@ http::Response PageSite::serve_hls(const http::Request& request) {
             .recheck = StreamSite::kTick};
   }
   http::Response response = hls_.respond(host_now(), wall_clock(), request);
-  if (response.status == 200 && hls_players_.size() < kMaxPlayers)
-    hls_players_[{request.from.ip}] = host_now();
+  if (response.status == 200)
+    hls_players_.note(host_now(), request.from, request.path, http::body_of(response).size());
   return response;
 }
 

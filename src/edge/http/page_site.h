@@ -3,15 +3,17 @@
 #include <nlohmann/json.hpp>
 
 #include "edge/http/door_socket.h"
+#include "edge/http/hls_audience.h"
 #include "edge/http/hls_site.h"
 #include "edge/http/page_details.h"
+#include "edge/http/report_site.h"
 #include "edge/http/stream_site.h"
 #include "edge/past/site.h"
 
 namespace mixcast {
 
 // What `broadcast`, `relay` and `edge` all serve to browsers: the watch page, CHANNEL/event.json, the HTTP
-// stream, HLS and the past. Only the web server's tasks may call it.
+// stream, HLS and the past. It takes their reports. Only the web server's tasks may call it.
 class PageSite {
  public:
   static constexpr std::string_view kHlsRoot = "/hls/";  // The channel follows.
@@ -46,8 +48,9 @@ class PageSite {
   // The members of event.json.
   [[nodiscard]] nlohmann::json& description() { return description_; }
   [[nodiscard]] StreamSite& stream() { return stream_; }
+  [[nodiscard]] ReportSite& reports() { return reports_; }
   [[nodiscard]] HlsSite& hls() { return hls_; }
-  [[nodiscard]] int hls_players() const { return static_cast<int>(hls_players_.size()); }
+  [[nodiscard]] SiteStats stats(Instant now) const;
   [[nodiscard]] bool is_on_air() const { return event_ && !has_seen_end(); }
   [[nodiscard]] bool has_seen_end() const { return event_ && event_->beacon.beacon.end; }
   [[nodiscard]] DoorSocket& doors() { return doors_; }
@@ -65,11 +68,12 @@ class PageSite {
   StreamSite stream_;
   HlsSite hls_{channel_, fresh_seed()};
   tracking::Door hls_door_{real_crypto(), channel_, true, fresh_seed()};
-  std::map<Address, Instant> hls_players_;  // By IP address, since HLS tells no two apart.
-  std::optional<EventState> event_;         // The last that was known.
-  std::uint32_t event_id_ = 0;              // As in PageDetails.
-  SegmentId first_ = 0;                     // Lower numbers are an earlier event's.
-  bool hls_is_stale_ = false;               // A partner has published since its last segment.
+  HlsAudience hls_players_;
+  ReportSite reports_{channel_};
+  std::optional<EventState> event_;  // The last that was known.
+  std::uint32_t event_id_ = 0;       // As in PageDetails.
+  SegmentId first_ = 0;              // Lower numbers are an earlier event's.
+  bool hls_is_stale_ = false;        // A partner has published since its last segment.
   SegmentId newest_ = 0;
   Outage outage_ = Outage::kNone;
   DoorSocket doors_;

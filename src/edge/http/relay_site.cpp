@@ -24,7 +24,7 @@ struct RelaySite::Site {
   std::atomic<std::uint16_t> past_port = 0;
   bool is_closed = false;
   std::mutex stats_mutex;
-  StreamSite::Stats stats;
+  SiteStats stats;
   std::atomic<bool> has_past = false;
   std::atomic<Instant> replay_heard = kLongAgo;  // When an origin last offered one.
 
@@ -68,8 +68,7 @@ struct RelaySite::Site {
     page.set_outage(feed.outage());
     if (page.past() != nullptr) note_past(page.past()->store());
     const std::scoped_lock lock{stats_mutex};
-    stats = stream.stats(now);
-    stats.viewers += page.hls_players();
+    stats = page.stats(now);
   }
 };
 
@@ -179,9 +178,11 @@ void RelaySite::set_edition(Edition edition) {
   });
 }
 
-void RelaySite::count_viewers_at_trackers() { relay_->set_http_viewers(stats().viewers); }
+void RelaySite::count_viewers_at_trackers() {
+  relay_->set_http_viewers(static_cast<int>(stats().experience.heads.viewers()));
+}
 
-StreamSite::Stats RelaySite::stats() const {
+SiteStats RelaySite::stats() const {
   const std::scoped_lock lock{site_->stats_mutex};
   return site_->stats;
 }

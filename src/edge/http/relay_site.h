@@ -36,8 +36,8 @@ class RelaySite {
   void set_edition(Edition edition);
   // Has the relay report them. Call it on the relay's thread.
   void count_viewers_at_trackers();
-  // As of a moment ago. Its `viewers` include those of HLS.
-  [[nodiscard]] StreamSite::Stats stats() const;
+  // As of a moment ago.
+  [[nodiscard]] SiteStats stats() const;
   [[nodiscard]] http::Load load() const { return server_->load(*tenant_); }
   // For good, while the server goes on for other channels.
   void close();

@@ -27,7 +27,9 @@ class StreamSite {
   };
   struct Stats {
     int streams = 0;
-    int viewers = 0;  // Those of them that no tracker counts.
+    int viewers = 0;     // Those of them that stay, outside the mesh.
+    int unmeasured = 0;  // Those that neither a tracker nor a page's reports tell of.
+    std::uint64_t unmeasured_bytes = 0;
     std::uint64_t bytes_sent = 0;
     std::uint64_t refusals = 0;           // For lack of room.
     std::uint64_t confined_refusals = 0;  // Of those, to clients that cannot reach the mesh.
@@ -79,6 +81,7 @@ class StreamSite {
     std::uint64_t seat = 0;
     std::uint32_t site_tag = 0;
     bool tracked = false;
+    bool reports = false;
     bool confined = false;
     bool resumes = false;
     std::weak_ptr<http::Stream> stream;
@@ -152,6 +155,12 @@ class StreamSite {
   bool stands_by_ = false;
   Outage outage_ = Outage::kNone;
   Instant joined_ = kNever;  // The event.
+};
+
+// Of all that a web server gives its viewers.
+struct SiteStats : StreamSite::Stats {
+  Experience experience;  // Without the past's bytes, and those sent in all.
+  std::uint64_t hls_bytes = 0;
 };
 
 }  // namespace mixcast

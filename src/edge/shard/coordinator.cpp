@@ -25,9 +25,13 @@ SegmentId newest_segment(const Store& store) {
 
 }  // namespace
 
+double EdgeConfig::load_of(Rate sending, double busy) const {
+  return std::max(sending.to_kbps() / (uplink.to_kbps() * kMostOfUplink), busy / Shard::kMostBusy);
+}
+
 void Coordinator::Meter::note(Duration elapsed, std::uint64_t total) {
   const double kbit = static_cast<double>(total - std::exchange(bytes, total)) / 125;
-  kbps += (kbit - kbps * to_seconds(elapsed)) / std::max(to_seconds(elapsed), 1.0);
+  kbps += (kbit - kbps * to_seconds(elapsed)) / std::max(to_seconds(elapsed), memory_s);
 }
 
 Coordinator::Plan Coordinator::update(Instant now, const Survey& survey) {
@@ -35,12 +39,16 @@ Coordinator::Plan Coordinator::update(Instant now, const Survey& survey) {
   lent_.note(now - surveyed_, udp_bytes);
   for (const ShardStatus& shard : survey.shards) udp_bytes += shard.stats.bytes_sent;
   udp_.note(now - surveyed_, udp_bytes);
+  hls_.note(now - surveyed_, survey.hls_bytes);
+  past_.note(now - surveyed_, survey.past_bytes);
   http_.note(now - std::exchange(surveyed_, now), survey.http_bytes);
 
   const std::optional<EventState> event = feeder_.trackers().event_state(now);
   const bool lacks_secrets = event && event->beacon.beacon.tickets && !event->secrets;
   write_report(now, survey, !survey.draining && !lacks_secrets);
+  write_figures(survey, !survey.draining && !lacks_secrets);
   registration_.set_report(report_);
+  registration_.set_figures(figures_);
 
   const double most = config_.uplink.to_kbps() * kMostOfUplink;
   double uncommitted = most;
@@ -55,7 +63,7 @@ Coordinator::Plan Coordinator::update(Instant now, const Survey& survey) {
   Plan plan{.conditions = {.event = event,
                            .wall_clock = survey.wall_clock,
                            .streams = Rate::kbps(beside_shards / config_.shards),
-                           .stream_viewers = 1.0 * survey.http_viewers / config_.shards,
+                           .stream_viewers = (survey.http_viewers + hls_streams(event)) / config_.shards,
                            .elsewhere = registration_.neighboring_shards(),
                            .edge_list = registration_.edge_list(),
                            .newest = report_.newest},
@@ -71,19 +79,49 @@ Coordinator::Plan Coordinator::update(Instant now, const Survey& survey) {
 
 void Coordinator::write_report(Instant now, const Survey& survey, bool can_admit) {
   const std::optional<Address> host = config_.public_host ? config_.public_host : registration_.seen_as();
-  report_ = {
-      .first_shard = {host.value_or(Address{}).ip, config_.first_port},
-      .url = survey.url,
-      .feeder = feeder_.neighbors().self(),
-      .newest = std::max(report_.newest, newest_segment(feeder_.store())),
-      .audience = {.upload_capacity = config_.uplink * kMostOfUplink, .http_viewers = survey.http_viewers},
-      .sending = Rate::kbps(udp_.kbps + http_.kbps),
-      .busy = survey.http_busy};
+  report_ = {.first_shard = {host.value_or(Address{}).ip, config_.first_port},
+             .url = survey.url,
+             .feeder = feeder_.neighbors().self(),
+             .newest = std::max(report_.newest, newest_segment(feeder_.store())),
+             .audience = {.upload_capacity = config_.uplink * kMostOfUplink},
+             .sending = Rate::kbps(udp_.kbps + http_.kbps + past_.kbps),
+             .busy = survey.http_busy};
   for (const ShardStatus& shard : survey.shards) {
     report_.rooms.push_back(host && can_admit && now - shard.time < kStale ? shard.stats.room : 0);
     report_.audience = tracking::sum(report_.audience, shard.stats.audience);
     report_.busy = std::max(report_.busy, shard.busy);
   }
+}
+
+void Coordinator::write_figures(const Survey& survey, bool can_admit) {
+  figures_ = {.region = config_.region, .experience = survey.http_experience};
+  for (const ShardStatus& shard : survey.shards) figures_.experience += shard.stats.experience;
+  figures_.experience.totals.sent_kb =
+      static_cast<std::int64_t>((udp_.bytes + http_.bytes + past_.bytes) / 1000);
+  figures_.experience.totals.unmeasured_kb += static_cast<std::int64_t>(past_.bytes / 1000);
+  figures_.load = load(survey, can_admit);
+}
+
+double Coordinator::load(const Survey& survey, bool can_admit) const {
+  // An edge at rest still takes the stream, and passes some of it on to other edges.
+  if (report_.audience.viewers + figures_.experience.heads.viewers() == 0 && survey.http_booked == Rate{} &&
+      past_.kbps < 1)
+    return 0;
+  const double wanted_kbps =
+      udp_.kbps + std::max(http_.kbps, hls_.kbps + survey.http_booked.to_kbps()) + past_.kbps;
+  const bool is_full = can_admit && std::ranges::count(report_.rooms, 0) == std::ssize(report_.rooms);
+  return std::max({config_.load_of(Rate::kbps(wanted_kbps), report_.busy),
+                   1.0 * report_.audience.viewers / config_.shards / config_.viewers_per_shard,
+                   is_full ? 1.0 : 0.0});
+}
+
+double Coordinator::hls_streams(const std::optional<EventState>& event) const {
+  Rate lowest = feeder_.store().stream_rate();
+  if (event) {
+    for (auto rung = event->level.below(kWholeStream); rung; rung = event->level.below(*rung))
+      lowest = event->level[*rung].rate;
+  }
+  return lowest > Rate{} ? hls_.kbps / lowest.to_kbps() : 0;
 }
 
 }  // namespace mixcast

@@ -14,10 +14,13 @@ struct EdgeConfig {
   int viewers_per_shard = 2000;
   std::uint16_t first_port = 0;
   std::optional<Address> public_host;  // By default, where the trackers see the edge.
+  std::string region;
 
   // The feeder lends a little to the origin's own mesh. All shards wait for its one thread, so it must not
   // become the server of those whom they turn away.
   [[nodiscard]] Rate feeder_uplink() const { return std::min(uplink * 0.1, Rate::kbps(30'000)); }
+  // 1 where the line or the busiest core has no more to give to newcomers.
+  [[nodiscard]] double load_of(Rate sending, double busy) const;
   [[nodiscard]] Rate shard_uplink() const { return uplink * (1.0 / shards); }
 };
 
@@ -35,12 +38,15 @@ class Coordinator {
     bool draining = false;
     // Of the web server.
     std::string url;
-    int http_viewers = 0;
+    int http_viewers = 0;  // Who stay on the stream, outside the mesh.
     std::uint64_t http_bytes = 0;
     double http_busy = 0;
     double http_handshaking =
         0;             // Of that. Those who are refused cause it too, so it is no cost of the streams.
     Rate http_booked;  // By the open streams. What is measured lags a second behind a crowd.
+    std::uint64_t hls_bytes = 0;   // Asked for. A full line sends fewer.
+    std::uint64_t past_bytes = 0;  // They are not among `http_bytes`.
+    Experience http_experience;
   };
   struct Plan {
     ShardConditions conditions;  // For each shard.
@@ -56,17 +62,26 @@ class Coordinator {
   // Call it every kEdgeReportPeriod.
   Plan update(Instant now, const Survey& survey);
   [[nodiscard]] const tracking::EdgeReport& report() const { return report_; }
+  [[nodiscard]] const tracking::Figures& figures() const { return figures_; }
+  // What live viewers take. The past gives way to them.
+  [[nodiscard]] Rate live_sending() const { return Rate::kbps(udp_.kbps + http_.kbps); }
 
  private:
-  // Of a rising count, over about the last second.
+  // Of a rising count, over about the last `memory_s`.
   struct Meter {
     std::uint64_t bytes = 0;
     double kbps = 0;
+    double memory_s = 1;
 
     void note(Duration elapsed, std::uint64_t total);
   };
 
   void write_report(Instant now, const Survey& survey, bool can_admit);
+  void write_figures(const Survey& survey, bool can_admit);
+  // Of the line, the busiest core or the seats, whichever is scarcest. At 1 the edge is full.
+  [[nodiscard]] double load(const Survey& survey, bool can_admit) const;
+  // How many viewers of the lowest rung would take as much as the HLS players do.
+  [[nodiscard]] double hls_streams(const std::optional<EventState>& event) const;
 
   EdgeConfig config_;
   const Viewer& feeder_;
@@ -75,7 +90,10 @@ class Coordinator {
   Meter udp_;
   Meter lent_;  // Of that, by the feeder.
   Meter http_;
+  Meter hls_{.memory_s = 4};  // Players ask for a new chunk all at once.
+  Meter past_;
   tracking::EdgeReport report_;
+  tracking::Figures figures_;
 };
 
 }  // namespace mixcast

@@ -56,7 +56,7 @@ bool Registration::handle_datagram(const Datagram& datagram) {
 
 std::optional<Transmit> Registration::poll_transmit(Instant now, ByteSpan buffer) {
   const auto session = std::ranges::min_element(sessions_, {}, &Session::due);
-  if (now < session->due) return std::nullopt;
+  if (now < session->due) return poll_figures(now, buffer);
   session->due = now + kEdgeReportPeriod;
   report_.token = session->token;
   report_.serial = ++serial_;
@@ -67,6 +67,19 @@ std::optional<Transmit> Registration::poll_transmit(Instant now, ByteSpan buffer
   SignedEdgeReport held = sign_report(crypto_, key_, report_);
   held.wanted = bulletin_.wanted_from(session->tracker);
   return Transmit{.to = session->tracker, .size = encode(channel_, held, buffer)};
+}
+
+// They follow a report, and so need no wakeup.
+std::optional<Transmit> Registration::poll_figures(Instant now, ByteSpan buffer) {
+  for (Session& session : sessions_) {
+    if (now < session.figures_due || now - session.listed > kFiguresPeriod) continue;
+    session.figures_due = now + kFiguresPeriod - kEdgeReportPeriod / 2;
+    figures_.run = session.token;
+    figures_.serial = ++serial_;
+    return Transmit{.to = session.tracker,
+                    .size = encode(channel_, sign_figures(crypto_, key_, figures_), buffer)};
+  }
+  return std::nullopt;
 }
 
 Instant Registration::next_wakeup() const {

@@ -16,6 +16,7 @@ class Registration {
 
   // All but what proves who sends it.
   void set_report(tracking::EdgeReport report) { report_ = std::move(report); }
+  void set_figures(tracking::Figures figures) { figures_ = std::move(figures); }
   void report_now();
   void report_stop();
 
@@ -43,9 +44,12 @@ class Registration {
     std::uint32_t token = 0;
     tracking::Cookie cookie;
     Instant due = kLongAgo;
+    Instant figures_due = kLongAgo;
     Instant listed = kLongAgo;
     Edition edition = 0;
   };
+
+  [[nodiscard]] std::optional<Transmit> poll_figures(Instant now, ByteSpan buffer);
 
   const Crypto& crypto_;
   ChannelId channel_;
@@ -53,6 +57,7 @@ class Registration {
   EventKey key_;
   std::vector<Session> sessions_;
   tracking::EdgeReport report_;
+  tracking::Figures figures_;
   std::uint32_t serial_ = 0;
   tracking::EdgeStanding standing_ = tracking::EdgeStanding::kUnproven;
   std::optional<Address> seen_as_;

@@ -29,7 +29,7 @@ void Shard::update(Instant now, const ShardConditions& conditions) {
     steer(now, conditions.event->level);
   }
   if (conditions.drained && leave_at_ == kNever) handle_stop(now);
-  tracker_.set_newest(conditions.newest);
+  tracker_.set_newest(now, conditions.newest);
   tracker_.set_edge_list(conditions.edge_list);
   const AudienceSummary audience = tracker_.audience();
   cpu_.update(now, {conditions.busy, 1.0 * relay_.booked_lanes() / wire::kLanes, tracker_.stats().joins,
@@ -102,6 +102,7 @@ Instant Shard::next_wakeup() const { return std::min(tracker_.next_wakeup(), rel
 
 ShardStats Shard::stats() const {
   return {.audience = tracker_.audience(),
+          .experience = tracker_.own_experience(),
           .tracker = tracker_.stats(),
           .room = tracker_.room(),
           .lanes = relay_.booked_lanes(),

@@ -32,6 +32,7 @@ struct ShardConditions {
 
 struct ShardStats {
   AudienceSummary audience;
+  Experience experience;
   TrackerStats tracker;
   int room = 0;   // For joiners.
   int lanes = 0;  // That it pushes itself.

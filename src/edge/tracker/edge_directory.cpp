@@ -36,8 +36,8 @@ AudienceSummary sum(const AudienceSummary& a, const AudienceSummary& b) {
     return weight_b > 0 ? (of_a * weight_a + of_b * weight_b) / (weight_a + weight_b) : of_a;
   };
   Summary all = a;
-  for (const auto count : {&Summary::viewers, &Summary::receiving, &Summary::shed, &Summary::relays,
-                           &Summary::browsers, &Summary::http_viewers})
+  for (const auto count :
+       {&Summary::viewers, &Summary::receiving, &Summary::shed, &Summary::relays, &Summary::browsers})
     all.*count = capped_sum(a.*count, b.*count);
   for (const auto rate : {&Summary::upload_capacity, &Summary::upload_used, &Summary::net_rate})
     (all.*rate).bits_per_second += (b.*rate).bits_per_second;
@@ -45,9 +45,6 @@ AudienceSummary sum(const AudienceSummary& a, const AudienceSummary& b) {
     all.*age = from_ms(mean(to_ms(a.*age), a.receiving, to_ms(b.*age), b.receiving));
   all.upload_median =
       Rate::kbps(mean(a.upload_median.to_kbps(), a.receiving, b.upload_median.to_kbps(), b.receiving));
-  all.playing_share = mean(a.playing_share, a.viewers, b.playing_share, b.viewers);
-  all.on_time_share =
-      mean(a.on_time_share, a.viewers * a.playing_share, b.on_time_share, b.viewers * b.playing_share);
   add_to(all.ladder, b.ladder);
   return all;
 }
@@ -106,6 +103,14 @@ EdgeStanding EdgeDirectory::hear(Instant now, const Event& event, const Address&
   if (!familiar) entry.had_stream = kLongAgo;
   if (event.published - held.report.newest < kFarBehind) entry.had_stream = now;
   return EdgeStanding::kListed;
+}
+
+void EdgeDirectory::hear_figures(const Address& from, const SentFigures& sent) {
+  for (auto& [name, entry] : edges_) {
+    if (entry.from != from || sent.figures.run != entry.report.token) continue;
+    if (entry.figures && !sent.figures.follows(*entry.figures)) continue;
+    if (is_authentic(crypto_, entry.report.certificate, sent)) entry.figures = sent.figures;
+  }
 }
 
 void EdgeDirectory::sweep(Instant now) {
@@ -168,6 +173,22 @@ std::vector<EdgeReport> EdgeDirectory::reports() const {
   std::vector<EdgeReport> reports;
   for (const auto& [name, entry] : edges_) reports.push_back(entry.report);
   return reports;
+}
+
+std::vector<NamedFigures> EdgeDirectory::figures() const {
+  std::vector<NamedFigures> all;
+  for (const auto& [name, entry] : edges_) {
+    if (entry.figures) all.push_back({name, *entry.figures});
+  }
+  return all;
+}
+
+Headcount EdgeDirectory::headcount() const {
+  Headcount all;
+  for (const auto& [name, entry] : edges_) {
+    if (entry.figures) all += entry.figures->experience.heads;
+  }
+  return all;
 }
 
 // The census stays the own mesh's, which the origin steers by. Each shard steers its own.

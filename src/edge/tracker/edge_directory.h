@@ -11,11 +11,16 @@ inline Address shard_at(const Address& first, std::size_t index) {
   return {first.ip, static_cast<std::uint16_t>(first.port + index)};
 }
 
-// Two audiences as one. The medians and percentiles are only means of theirs, by size.
+// Two meshes as one, but for what a Headcount tells. The percentiles are only means of theirs, by size.
 [[nodiscard]] AudienceSummary sum(const AudienceSummary& a, const AudienceSummary& b);
 
 // Of those that have an HTTP stream.
 [[nodiscard]] std::vector<std::string> urls_of(const std::vector<EdgeContact>& edges);
+
+struct NamedFigures {
+  std::string edge;  // Empty for an origin's mesh or web server.
+  Figures figures;
+};
 
 // The event's edges, as they report to a tracker. It holds only sums, and no viewer.
 class EdgeDirectory {
@@ -39,6 +44,8 @@ class EdgeDirectory {
   // From a proven address.
   [[nodiscard]] EdgeStanding hear(Instant now, const Event& event, const Address& from,
                                   const SignedEdgeReport& held);
+  // Only a listed edge's count.
+  void hear_figures(const Address& from, const SentFigures& sent);
   void sweep(Instant now);
 
   // A shard for a joiner, drawn by how much room each has.
@@ -50,11 +57,14 @@ class EdgeDirectory {
   [[nodiscard]] std::vector<EdgeContact> neighbors_of(Instant now, const std::string& name) const;
   [[nodiscard]] bool is_feeder(PeerId peer) const;
   [[nodiscard]] std::vector<EdgeReport> reports() const;
+  [[nodiscard]] std::vector<NamedFigures> figures() const;
+  [[nodiscard]] Headcount headcount() const;
   [[nodiscard]] AudienceSummary with_audiences(AudienceSummary own) const;
 
  private:
   struct Entry {
     EdgeReport report;
+    std::optional<Figures> figures;
     Address from;
     Instant heard = kLongAgo;
     Instant had_stream = kLongAgo;

@@ -63,6 +63,7 @@ Member& Roster::hear(Instant now, const Address& from, const Request& request, D
   entry.presence = request.presence;
   if (!sibling) entry.presence.net_rate = book_net(*entry.site, request.presence.net_rate);
   count_in(entry, +1);
+  tally(now, entry, request);
   entry.overdue = now + heartbeat + 300ms;
   entry.expires = now + 3 * heartbeat;
   entry.offers_left = std::min(request.presence.spare_lanes * kOffersPerLane, kMostOffers);
@@ -151,7 +152,6 @@ void Roster::count_in(const Entry& entry, int sign) {
   shed_ -= std::min(entry.site->shed, kHousehold);
   entry.site->shed += sign * entry.presence.shed;
   shed_ += std::min(entry.site->shed, kHousehold);
-  votes_.count(entry.site->ballot, entry.presence, sign);
   net_rate_.bits_per_second += sign * entry.presence.net_rate.bits_per_second;
   entry.site->net_rate.bits_per_second += sign * entry.presence.net_rate.bits_per_second;
   elsewhere_ += sign * entry.sibling.has_value();
@@ -163,11 +163,41 @@ void Roster::count_in(const Entry& entry, int sign) {
   }
   if (!entry.presence.relay) return;
   relays_ += sign;
+  feeders_ += sign * int{entry.presence.reports_elsewhere};
   // Anyone can say that it is a relay, so a site is believed for no more than it could have as members.
   http_viewers_ -= std::min(entry.site->http_viewers, kMostMembersPerSite);
   entry.site->http_viewers += sign * std::min(entry.presence.http_viewers, kMostMembersPerSite);
   http_viewers_ += std::min(entry.site->http_viewers, kMostMembersPerSite);
   if ((relays_by_ip_[entry.address.ip] += sign) == 0) relays_by_ip_.erase(entry.address.ip);
+}
+
+void Roster::tally(Instant now, Entry& entry, const Request& request) {
+  using enum ViewerReport::State;
+  const Presence& told = entry.presence;
+  if (told.relay) return tally_.forget(entry.site->votes, entry.account);
+  if (told.receiving && !told.waiting) tally_.note_decode_age(told.decode_age);
+  if (told.reports_elsewhere) return tally_.forget(entry.site->votes, entry.account);
+  const bool has_started = request.start > 0s;
+  // What came before was another tracker's to count.
+  if (!entry.account.standing)
+    entry.account = {.booked = request.viewing, .booked_until = now - 1s, .has_started = has_started};
+  const bool plays = told.receiving && !told.waiting && !told.shed;
+  tally_.hear(now, entry.site->votes, entry.account,
+              {.state = plays         ? kPlaying
+                        : has_started ? kStalled
+                                      : kJoining,
+               .device = entry.address.browser ? Device::kComputer : Device::kNative,
+               .rung = told.ladder.watched,
+               .on_time = plays ? told.on_time_share : 0,
+               .start = has_started ? std::optional{request.start} : std::nullopt,
+               .delay = told.play_age,
+               .viewing = request.viewing});
+}
+
+Headcount Roster::headcount() const {
+  Headcount heads = tally_.sums().heads;
+  heads.unmeasured = http_viewers_;
+  return heads;
 }
 
 void Roster::list(Index index) {
@@ -219,6 +249,7 @@ void Roster::remove_at(Index index) {
   Entry& entry = entries_[index];
   unlist(entry);
   count_in(entry, -1);
+  tally_.forget(entry.site->votes, entry.account);
   if (--entry.site->members == 0) sites_.erase(Address{entry.site->address});
   index_.erase(entry.address);
   if (&entry != &entries_.back()) {

@@ -7,7 +7,7 @@
 #include "base/address_hash.h"
 #include "edge/tracker/census.h"
 #include "edge/tracker/ledger.h"
-#include "edge/tracker/votes.h"
+#include "edge/tracker/tally.h"
 #include "protocol/tracking/messages.h"
 
 namespace mixcast::tracking {
@@ -88,7 +88,8 @@ class Roster {
   // Those of them that a sibling has.
   [[nodiscard]] int elsewhere() const { return elsewhere_; }
   [[nodiscard]] int relays() const { return relays_; }
-  [[nodiscard]] int http_viewers() const { return http_viewers_; }
+  // Those of them that feed an edge.
+  [[nodiscard]] int feeders() const { return feeders_; }
   // The port does not count.
   [[nodiscard]] bool has_relay_at(const Address& address) const { return relays_by_ip_.contains(address.ip); }
   // As in the census, only a few of a site count.
@@ -97,7 +98,10 @@ class Roster {
   [[nodiscard]] Rate net_rate() const { return net_rate_; }
   void set_net_cap(Rate cap) { net_cap_ = cap; }
   [[nodiscard]] const Census& census() const { return census_; }
-  [[nodiscard]] const Votes& votes() const { return votes_; }
+  // Of the members that report nowhere else, and of the relays' viewers.
+  [[nodiscard]] Headcount headcount() const;
+  [[nodiscard]] const Totals& totals() const { return tally_.sums().totals; }
+  void note_video(Instant now) { tally_.note_video(now); }
 
  private:
   static constexpr int kBands = 16;
@@ -114,11 +118,12 @@ class Roster {
     int counted = 0;
     int shed = 0;
     int http_viewers = 0;
-    Votes::Ballot ballot;
+    Tally::Site votes;
     Rate net_rate;
   };
   struct Entry : Member {
     Site* site = nullptr;
+    Tally::Account account;
     bool secluded = false;  // It is counted, but never offered.
     bool listed = false;
     bool counted = false;
@@ -143,6 +148,7 @@ class Roster {
   [[nodiscard]] Rate book_net(const Site& site, Rate claim) const;
   [[nodiscard]] std::uint64_t name_of(const Address& browser, std::uint32_t token) const;
   void count_in(const Entry& entry, int sign);
+  void tally(Instant now, Entry& entry, const Request& request);
   void list(Index index);
   void unlist(Entry& entry);
   void join_pool(Index index);
@@ -163,10 +169,11 @@ class Roster {
   std::unordered_map<std::uint64_t, Address> browsers_by_name_;
   std::array<std::vector<Index>, (kMaxRungs + 1) * kSupplies * kReaches * kBands> pools_;
   Census census_;
-  Votes votes_;
+  Tally tally_;
   Rate net_rate_;
   Rate net_cap_;
   int relays_ = 0;
+  int feeders_ = 0;
   std::map<decltype(Address::ip), int> relays_by_ip_;
   int http_viewers_ = 0;
   int open_ = 0;

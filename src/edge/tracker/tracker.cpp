@@ -108,6 +108,8 @@ void Tracker::serve(Instant now, const Datagram& datagram, const std::optional<M
     take_edge_list(datagram.from, std::get<EdgeList>(*message));
   } else if (message && std::holds_alternative<Progress>(*message)) {
     tell_progress(now, datagram.from, std::get<Progress>(*message));
+  } else if (message && std::holds_alternative<SentFigures>(*message) && !config_.shard_relay) {
+    handle_figures(now, datagram.from, std::get<SentFigures>(*message));
   } else if (copy && is_sibling(copy->secret) && copy->browser.browser) {
     handle_copy(now, datagram.from, *copy);
   } else if (errand && is_sibling(errand->secret) && errand->browser.browser && !errand->message.empty()) {
@@ -127,6 +129,7 @@ void Tracker::handle_wakeup(Instant now) {
   desk_.sweep(now, 0.01);
   seats_.sweep(now, 0.002);
   edges_.sweep(now);
+  sweep_sites(now);
   if (!level_.rungs.empty()) usual_claim_ = roster_.census().upper_quartile();
   ledger_.sweep(now, to_seconds(kSweepInterval) / to_seconds(kLedgerRound));
   for (auto& [rung, ledger] : rung_ledgers_)
@@ -167,14 +170,17 @@ std::optional<EventState> Tracker::event_state(Instant now) const {
 }
 
 AudienceSummary Tracker::audience() const {
-  AudienceSummary summary = roster_.census().summary(roster_.size() - roster_.relays(), roster_.relays());
+  AudienceSummary summary =
+      roster_.census().summary(roster_.size() - roster_.relays(), roster_.relays() - roster_.feeders());
   summary.shed = roster_.shed();
   summary.browsers = roster_.browsers();
   summary.net_rate = roster_.net_rate();
-  summary.playing_share = roster_.votes().playing_share();
-  summary.on_time_share = roster_.votes().on_time_share();
-  summary.http_viewers = roster_.http_viewers();
-  return edges_.with_audiences(summary);
+  summary = edges_.with_audiences(summary);
+  const Headcount heads = headcount();
+  summary.playing_share = heads.voted_playing_share();
+  summary.on_time_share = heads.voted_on_time_share();
+  summary.everyone = static_cast<int>(std::min<std::int64_t>(heads.viewers(), INT32_MAX));
+  return summary;
 }
 
 TrackerStats Tracker::stats() const {
@@ -195,7 +201,7 @@ void Tracker::handle_announce(Instant now, const Datagram& datagram, const Annou
     if (accepted) level_ = held->claim.level;
     if (accepted)
       one_quality_ = level_.ladder.empty() && held->claim.published != 0 && !announce.awaits_keyframe;
-    if (accepted && !announce.awaits_keyframe) newest_ = std::max(newest_, held->claim.published);
+    if (accepted && !announce.awaits_keyframe) set_newest(now, std::max(newest_, held->claim.published));
     if (accepted) roster_.set_net_cap(held->claim.net_cap);
     if (accepted) edges_.set_revoked(held->claim.revoked_edges);
     if (const auto keys = origin_.ticket_keys(); accepted && keys && held->claim.generation)
@@ -282,7 +288,7 @@ void Tracker::handle_copy(Instant now, const Address& sibling, const Copy& copy)
   if (copy.request->leaving) return dismiss(now, from);
   if (copy.seat) desk_.note_taken(now, *copy.seat, {from, copy.request->id}, copy.heartbeat);
   if (!roster_.find(from) && !has_room_for(from)) return;
-  count_report(roster_.hear(now, from, checked(now, *copy.request), copy.heartbeat, sibling).presence);
+  roster_.hear(now, from, checked(now, *copy.request), copy.heartbeat, sibling);
 }
 
 // The level rests on the audience's uplinks. So one that is said to be unusually fast counts only as far as
@@ -299,12 +305,6 @@ Request Tracker::checked(Instant now, Request request) {
   place.credible =
       Rate::kbps(std::max(usual_claim_, level_[level_.base()].rate * 2).to_kbps() + 3 * given_kbps);
   return request;
-}
-
-void Tracker::count_report(const Presence& report) {
-  if (!report.receiving || report.waiting || report.relay) return;
-  stats_.decode_ages.add(report.decode_age);
-  stats_.play_ages.add(report.play_age);
 }
 
 void Tracker::dismiss(Instant now, const Address& member) {
@@ -364,7 +364,6 @@ void Tracker::serve_member(Instant now, const Address& from, const Request& requ
   if (is_secluded(from, request) && !request.presence.receiving)
     reply.wait = std::min<Duration>(reply.wait, 3s);
   reply.backup = backup_for(member);
-  count_report(request.presence);
   if (config_.shard_relay) show_edge_list(now, member);
   if (from.browser) {
     Request report = bare(request);

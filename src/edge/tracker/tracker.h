@@ -2,7 +2,6 @@
 
 #include <memory>
 
-#include "base/age_histogram.h"
 #include "base/answer_budget.h"
 #include "base/crypto/crypto.h"
 #include "base/node.h"
@@ -60,9 +59,6 @@ struct TrackerStats {
   int browsers_elsewhere = 0;        // Those of them whose channel is to another tracker.
   bool knows_origin = false;
   std::optional<Visit> last_from_outside;
-  // One count for each report of a viewer that plays.
-  AgeHistogram decode_ages;
-  AgeHistogram play_ages;
 };
 
 // Gives viewers the time, the beacon, candidates and introductions. It holds only what they and the origin
@@ -95,9 +91,12 @@ class Tracker final : public Node {
   void suspend_edges(const std::set<std::string>& names) { edges_.suspend(names); }
   void tell_edges(tracking::BulletinBoard::Posting posting) { board_.post(std::move(posting)); }
 
+  // Every kFiguresPeriod, for one beside an origin: those of its web server.
+  void set_site_figures(Instant now, tracking::Figures figures);
+
   // These are for a shard, which no origin announces to.
   void follow(Instant now, const EventState& event);
-  void set_newest(SegmentId at_edge) { newest_ = at_edge; }
+  void set_newest(Instant now, SegmentId newest);
   void set_level(Level level, bool one_quality);
   void set_edge_list(const tracking::EdgeList& list) { edge_list_ = list; }
   // For so many more joiners. Others are referred `elsewhere`, or else back to the link's trackers.
@@ -113,6 +112,11 @@ class Tracker final : public Node {
   [[nodiscard]] std::optional<EventState> event_state(Instant now) const;
   // With the edges' audiences.
   [[nodiscard]] AudienceSummary audience() const;
+  // Of the whole event.
+  [[nodiscard]] Headcount headcount() const;
+  // Those of each edge and each origin's web server, and our members'. No viewer is in two.
+  [[nodiscard]] std::vector<tracking::NamedFigures> figures() const;
+  [[nodiscard]] Experience own_experience() const { return {roster_.headcount(), roster_.totals()}; }
   [[nodiscard]] bool has_relay_at(const Address& ip) const { return roster_.has_relay_at(ip); }
   // Whether that host is in the audience. While no event is on, whoever waits for one is.
   [[nodiscard]] bool counts_in(Instant now, const Address& host) {
@@ -129,6 +133,10 @@ class Tracker final : public Node {
  private:
   using Request = tracking::Request;
   using Reply = tracking::Reply;
+  struct Site {
+    tracking::Figures figures;
+    Instant heard;
+  };
 
   void serve(Instant now, const Datagram& datagram, const std::optional<tracking::Message>& message);
   [[nodiscard]] bool is_proven(Instant now, const Address& from, const tracking::Message& message);
@@ -137,6 +145,8 @@ class Tracker final : public Node {
   void handle_statement(Instant now, const Address& from, const tracking::Statement& statement);
   void tell_progress(Instant now, const Address& to, const tracking::Progress& question);
   void handle_edge(Instant now, const Address& from, const tracking::SignedEdgeReport& held);
+  void handle_figures(Instant now, const Address& from, const tracking::SentFigures& sent);
+  void sweep_sites(Instant now);
   void ask_for_edge_list(Instant now);
   void take_edge_list(const Address& from, const tracking::EdgeList& list);
   void show_edge_list(Instant now, tracking::Member& member);
@@ -152,7 +162,6 @@ class Tracker final : public Node {
                                                Reply& reply);
   void release_seat(Instant now, const Address& member);
   [[nodiscard]] tracking::Request checked(Instant now, tracking::Request request);
-  void count_report(const Presence& report);
   void dismiss(Instant now, const Address& member);
   void tell_siblings(Instant now, tracking::Copy copy);
   [[nodiscard]] bool is_sibling(std::uint64_t secret) const;
@@ -202,6 +211,7 @@ class Tracker final : public Node {
   tracking::Load load_;
   FairRate copies_;
   tracking::EdgeDirectory edges_;
+  std::map<Address, Site> sites_;  // By the tracker beside each.
   tracking::BulletinBoard board_;
   tracking::EdgeList edge_list_;
   Instant asked_for_list_ = kLongAgo;

@@ -55,8 +55,7 @@ void Tracker::handle_edge(Instant now, const Address& from, const SignedEdgeRepo
     answer.standing = edges_.hear(now, {origin_.wall_clock(now), published(now)}, from, held);
   if (answer.standing == EdgeStanding::kListed) {
     answer.neighbors = edges_.neighbors_of(now, held.report.certificate.name);
-    const AudienceSummary all = audience();
-    answer.viewers = all.viewers + all.http_viewers;
+    answer.viewers = static_cast<int>(std::min<std::int64_t>(headcount().viewers(), INT32_MAX));
     answer.bulletin = board_.bulletin_for(held.report.certificate.name);
     if (held.report.rooms.empty() && origin_.on_air(now)) answer.edition = edition();
     for (const DocumentPiece& piece : board_.pieces_for(now, held)) send(now, from, piece);

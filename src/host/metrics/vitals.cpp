@@ -32,7 +32,7 @@ std::string expose(const Histogram& histogram) {
     count += static_cast<double>(ages.counts[i]);
     text += sample(name, fmt::format(R"(_bucket{{le="{}"}})", bound), count);
   }
-  return text + sample(name, "_sum", to_seconds(ages.sum)) + sample(name, "_count", count);
+  return text + sample(name, "_sum", to_seconds(ages.sum_ms * 1ms)) + sample(name, "_count", count);
 }
 
 }  // namespace

@@ -44,6 +44,7 @@ constexpr Route kRoutes[] = {
     {"GET", "events/*", get_event},
     {"PUT", "events/*", begin_event},
     {"POST", "events/*/end", end_event},
+    {"GET", "events/*/report", get_report},
     {"GET", "page", get_page},
     {"PATCH", "page", change_page},
     {"GET", "poster", get_poster},

@@ -6,6 +6,7 @@
 #include "origin/api/event_store.h"
 #include "origin/api/ingest_remote.h"
 #include "origin/api/orders.h"
+#include "origin/api/reports.h"
 #include "origin/api/settings_store.h"
 #include "origin/api/webhooks.h"
 
@@ -18,6 +19,7 @@ enum class Phase { kStarting, kOpen, kEnded };
 struct Controls {
   const bool has_next_event = false;  // Otherwise the process runs only one.
   Webhooks webhooks;
+  Reports reports;
   IngestRemote ingest;
   std::optional<Admissions> admissions;  // With partners. Only the store's thread judges them.
   Orders orders;

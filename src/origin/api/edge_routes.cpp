@@ -28,6 +28,11 @@ json describe_edges(const json& status, const Snapshot& now) {
                      {"url", ""},
                      {"viewers", 0},
                      {"http_viewers", 0},
+                     {"region", nullptr},
+                     {"load", 0},
+                     {"on_time", nullptr},
+                     {"stalled", 0},
+                     {"unmeasured", 0},
                      {"room", 0},
                      {"busy", 0},
                      {"sending_kbps", 0}});

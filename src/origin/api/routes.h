@@ -30,6 +30,9 @@ Reply get_event(const Call& call);
 Reply begin_event(const Call& call);
 Reply end_event(const Call& call);
 
+// reports.cpp
+Reply get_report(const Call& call);
+
 // page_routes.cpp
 [[nodiscard]] json describe_page(const Snapshot& now);
 Reply get_page(const Call& call);

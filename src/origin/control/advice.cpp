@@ -3,9 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
+#include <map>
 #include <span>
-
-#include "origin/status/gauges.h"
 
 namespace mixcast {
 namespace {
@@ -18,8 +18,8 @@ using Finding = std::optional<Advice>;
 constexpr Duration kLongestKeyframeInterval = 3s;
 // Homes upload 1 to 8 Mbit/s, so whatever this audience says now, a crowd cannot carry more.
 constexpr Rate kHighestRate = Rate::kbps(9000);
-constexpr double kPromisedOnTime = 0.99;
-constexpr double kUsuallyPlaying = 0.9;  // Some are always joining.
+// A new edge takes a while to start.
+constexpr double kNearlyFull = 0.85;
 constexpr Duration kTimeToFreeDisk = 1h;
 // An encoder's buffer that holds so much of the stream still gives a good picture, and bursts of this length.
 constexpr Duration kSmallBuffer = 250ms;
@@ -164,7 +164,8 @@ Finding about_door(const Conditions& now) {
     return Advice{kDoor, kFault, "No network", "This machine has no network. Check its cable or its Wi-Fi."};
   if (door.state == kNeverReached) {
     // After a move to another machine, the audience may know only the other trackers.
-    const bool served = now.viewers > door.last_viewers && now.playing_share >= kUsuallyPlaying;
+    const bool served = now.heads.viewers() > door.last_viewers &&
+                        now.heads.voted_playing_share() >= Headcount::kUsuallyPlaying;
     return Advice{kDoor, served ? kWarning : kDoubt, "Not reached yet",
                   "Nobody has reached this machine from outside yet. " + test};
   }
@@ -175,7 +176,33 @@ Finding about_door(const Conditions& now) {
                   door.last_viewers, test)};
 }
 
+std::string add_an_edge(const std::vector<std::string>& regions) {
+  std::vector<std::string> named = regions;
+  std::erase(named, "");
+  return named.empty() ? "Add an edge: run `mixcast edge` on another server."
+                       : fmt::format("Add an edge in {}: run `mixcast edge --region` on another server.",
+                                     fmt::join(named, " and in "));
+}
+
+Finding about_capacity(const Conditions& now) {
+  const std::vector<std::string> full = full_regions(now);
+  if (full.empty()) return std::nullopt;
+  return Advice{kCapacity, kWarning, "Edges are full",
+                "The edges have little or no room left, so newcomers are sent further away, or must wait. " +
+                    add_an_edge(full)};
+}
+
 std::string why_unserved(const Conditions& now) {
+  if (const auto full = full_regions(now); !full.empty()) return "The edges are full. " + add_an_edge(full);
+  if (now.heads.trouble_is_local())
+    return "They share few addresses, so the line of an office or a venue is probably too narrow. A lower "
+           "quality would help them.";
+  if (!now.edges.empty() && now.shed == 0)
+    return "The edges have room, so the viewers' own lines may be too narrow: offer a lower quality. If it "
+           "is the viewers of one edge, check its line against its --upload-kbps.";
+  if (now.heads.by_http >= now.heads.due() && now.shed == 0)
+    return "They take the video from a server, so their own lines may be too narrow, or this server's full: "
+           "offer a lower quality, or add an edge.";
   if (!now.origin_has_neighbors)
     return "None of them has a link to the origin: check --public and the firewall.";
   if (now.shed > 0) {
@@ -191,13 +218,15 @@ std::string why_unserved(const Conditions& now) {
 }
 
 Finding about_audience(const Conditions& now) {
-  const bool well = now.playing_share >= kUsuallyPlaying && now.on_time_share >= kPromisedOnTime;
-  if (now.stream == Rate{} || (well && now.shed == 0)) return std::nullopt;
-  const bool shut_out = now.shed > 0 || now.playing_share < std::min(kUsuallyPlaying, now.on_time_share);
+  const Headcount& heads = now.heads;
+  if (now.stream == Rate{} || (heads.trouble() == Headcount::Trouble::kNone && now.shed == 0))
+    return std::nullopt;
+  const bool shut_out =
+      now.shed > 0 || heads.playing_share() < std::min(Headcount::kUsuallyPlaying, heads.on_time_share());
   const std::string what =
-      shut_out ? fmt::format("{:.0f}% of the viewers have no picture.", 100 * (1 - now.playing_share))
-               : fmt::format("Viewers play only {:.1f}% of the video on time.", 100 * now.on_time_share);
-  return Advice{kAudience, now.playing_share * now.on_time_share < kLeastServedShare ? kFault : kWarning,
+      shut_out ? fmt::format("{:.0f}% of the viewers have no picture.", 100 * (1 - heads.playing_share()))
+               : fmt::format("Viewers play only {:.1f}% of the video on time.", 100 * heads.on_time_share());
+  return Advice{kAudience, heads.trouble() == Headcount::Trouble::kMuch ? kFault : kWarning,
                 shut_out ? "Viewers wait" : "Viewers skip", fmt::format("{} {}", what, why_unserved(now))};
 }
 
@@ -245,6 +274,13 @@ Finding about_standby(const Conditions& now) {
   if (status.no_fit_server) return Advice{kNoFitServer, kFault, "No fit server", *status.no_fit_server};
   if (status.withheld) return Advice{kNoFitServer, kFault, "No second disk", *status.withheld};
   const std::string why = status.no_failover.value_or("it cannot be told why");
+  if (!status.acting && !status.partner_acts && status.lacks_etcd) {
+    return Advice{kStandby, kFault, "No acting origin",
+                  fmt::format("Nothing is being published: no partner is on air, and this server cannot be "
+                              "elected without etcd. "
+                              "Start etcd again, and it takes over by itself. In detail: {}.",
+                              why)};
+  }
   if (!status.acting && !status.partner_acts)
     return Advice{kStandby, kFault, "No acting origin", fmt::format("No origin has been elected: {}.", why)};
   if (status.no_failover) {
@@ -288,6 +324,16 @@ Finding about_certificate(const Conditions& now) {
 
 }  // namespace
 
+std::vector<std::string> full_regions(const Conditions& now) {
+  std::map<std::string, double> spare;
+  for (const Conditions::Edge& edge : now.edges) spare[edge.region] += kNearlyFull - std::min(edge.load, 1.0);
+  std::vector<std::string> full;
+  for (const auto& [region, share] : spare) {
+    if (share <= 0) full.push_back(region);
+  }
+  return full;
+}
+
 const Advice* why_off_air(const std::vector<Advice>& advice) {
   const auto cause = std::ranges::find_if(advice, [](const Advice& each) {
     return each.topic == kHoldup || each.topic == kNoVideo || each.topic == kNoFitServer;
@@ -306,8 +352,8 @@ std::vector<Advice> advise(const Conditions& conditions) {
   }
   std::vector<Advice> advice;
   for (const auto about : {about_holdup, about_door, about_codecs, about_audio, about_ladder, about_bitrate,
-                           about_keyframes, about_buffer, about_relays, about_edges, about_trackers,
-                           about_standby, about_disk, about_certificate, about_audience}) {
+                           about_keyframes, about_buffer, about_relays, about_edges, about_capacity,
+                           about_trackers, about_standby, about_disk, about_certificate, about_audience}) {
     // The show is the acting origin's to judge.
     if (conditions.stands_by() && about != about_standby && about != about_disk && about != about_certificate)
       continue;

@@ -9,6 +9,7 @@
 #include "media/input_format.h"
 #include "origin/failover/status.h"
 #include "origin/status/holdup.h"
+#include "protocol/tracking/experience.h"
 
 namespace mixcast {
 
@@ -26,6 +27,11 @@ struct Conditions {
     std::string mapping;   // What came of asking the router, if it was asked.
   };
 
+  struct Edge {
+    std::string region;
+    double load = 0;
+  };
+
   Rate stream;              // Of a ladder, all rungs together.
   std::vector<Rate> rungs;  // Those with video, highest first. None without a ladder.
   std::vector<std::string> closed_rungs;
@@ -40,12 +46,12 @@ struct Conditions {
   std::optional<Address> rival;  // Of another origin with the same key.
   bool uplink_assumed = false;
   InputFormat format;
-  double playing_share = 1;  // Of the viewers.
-  double on_time_share = 1;  // Of the segments due to those.
+  Headcount heads;  // Of the whole audience. `viewers` are those in the meshes.
   bool origin_has_neighbors = true;
   Door door;
   std::vector<Address> silent_trackers;
   std::vector<Address> missing_relays;  // Of those that the organizer has named.
+  std::vector<Edge> edges;              // Those that serve.
   std::vector<std::string> lost_edges;
   std::string data;                    // The archive's folder.
   std::optional<Duration> disk_lasts;  // Nothing if it will not fill.
@@ -91,6 +97,7 @@ struct Advice {
     kTrackers,
     kRelays,
     kEdges,
+    kCapacity,
     kDisk,
     kStandby,
     kNoFitServer,
@@ -108,6 +115,9 @@ struct Advice {
   std::string headline;  // A few words, for the badge.
   std::string text;      // What is wrong, and what to do.
 };
+
+// Those whose edges are nearly full, on average. Edges without a region make one.
+std::vector<std::string> full_regions(const Conditions& now);
 
 // Causes come before their effects.
 std::vector<Advice> advise(const Conditions& conditions);

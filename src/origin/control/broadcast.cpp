@@ -151,19 +151,37 @@ class Director {
     const Edition known = tracker.edition();
     page_.update({.ended = true, .next_is_on = run_of(known) > last_stored_ && !has_ended(known)});
     pass_on_settings(tracker, false);
-    room_.update(Distribution{.edges = tracker.edges().reports(), .lost_edges = find_lost_edges()});
+    take_stock_at_rest(now);
     page_.set_edges(tracker.edges().reports());
     page_.share_uplink(options_.config.uplink, {}, options_.uplink_assumed);
     report_({.metrics = {resting(true)}, .ailment = kEnded.ailment});
   }
 
+  void take_stock_at_rest(Instant now) {
+    stocktaker_.tell_tracker(now, *tracker_, page_);
+    const Distribution distribution{.edges = tracker_->edges().reports(),
+                                    .figures = tracker_->figures(),
+                                    .lost_edges = find_lost_edges()};
+    room_.update(distribution, {});
+    write_report(distribution);
+  }
+
+  void write_report(const Distribution& distribution) {
+    controls_.reports.note(event_number(),
+                           {std::time(nullptr), distribution.figures, distribution.level.ladder, rests_});
+  }
+
   std::vector<std::string> find_lost_edges() {
     const auto now = controls_.store->now();
     const tracking::EdgeDirectory& edges = tracker_->edges();
-    return lost_edges_.review(edges.reports(), [&](const std::string& name) {
-      return now->settings.drained_edges.contains(name) || now->settings.revoked_edges.contains(name) ||
+    std::vector<std::string> lost = lost_edges_.review(edges.reports(), [&](const std::string& name) {
+      return now->settings.revoked_edges.contains(name) ||
              edges.revoked().contains(tracking::tag_of_edge(real_crypto(), name));
     });
+    for (const std::string& news : lost_edges_.take_news()) tell(false, news);
+    // It is lost again when it is put back.
+    std::erase_if(lost, [&](const std::string& name) { return now->settings.drained_edges.contains(name); });
+    return lost;
   }
 
   // Of two servers with the same settings, the one that acts knows better whether the event has begun.
@@ -209,34 +227,27 @@ class Director {
     if (streams.confined_refusals > 0 && options_.page.fallbacks.empty() &&
         !std::exchange(told_of_streams_, true))
       tell(false, kStreamsFull);
-    Stocktaker::Stock stock = stocktaker_.take(now, stats, *tracker_, streams.viewers);
-    stock.conditions.lost_edges = find_lost_edges();
+    Stocktaker::Stock stock = stocktaker_.take(now, stats, *tracker_, page_);
+    Distribution& distribution = stock.distribution;
+    stock.conditions.lost_edges = distribution.lost_edges = find_lost_edges();
     page_.set_event(tracker_->event_state(now));
     const Verdict verdict = weigh(stock);
-    for (const Judge::News& news : judge_.take_news()) news.bad ? warn(news.text) : tell(false, news.text);
+    for (const Judge::News& news : judge_.take_news()) tell(news.bad, news.text);
     if (const auto news = identity_.mapping.poll_news()) tell(false, *news);
     if (const auto before = std::exchange(relays_, stock.sample.relays); before != relays_)
-      tell(relays_ < before, fmt::format("a relay has {}; relays and edges: {}",
-                                         relays_ < before ? "gone" : "joined", relays_));
+      tell(relays_ < before,
+           fmt::format("a relay has {}; relays: {}", relays_ < before ? "gone" : "joined", relays_));
     page_.update({.viewers = stock.sample.viewers,
                   .on_air = stock.has_input,
                   .closing = ended_,
                   .edges = urls_of(tracker_->edges().neighbors_of(now, ""))});
-    page_.share_uplink(options_.config.uplink, Rate::kbps(stock.sample.origin_kbps), options_.uplink_assumed);
+    page_.share_uplink(options_.config.uplink, stock.mesh_rate, options_.uplink_assumed);
     pass_on_settings(*tracker_, !stock.conditions.stands_by());
     room_.update(verdict, stock.sample);
     tell_scripts(stock, verdict);
-    const auto event = tracker_->event_state(now);
-    const Distribution distribution{.level = event ? event->level : Level{},
-                                    .audience = stats.audience.value_or(tracker_->audience()),
-                                    .edges = tracker_->edges().reports(),
-                                    .lost_edges = stock.conditions.lost_edges,
-                                    .origin_mesh = Rate::kbps(stock.sample.origin_kbps),
-                                    .origin_http_viewers = page_.stream_stats().viewers,
-                                    .input = Rate::kbps(stock.sample.stream_kbps)};
-    room_.update(distribution);
+    room_.update(distribution, stocktaker_.pulse());
+    write_report(distribution);
     page_.set_edges(distribution.edges);
-    stock.vitals.add({distribution.metrics()});
     disk_free_mb_ = stock.sample.disk_free_mb;
     // The badge waits for a complaint to last. A standby's health cannot, since people act on it.
     if (!stock.conditions.stands_by() || !stock.vitals.ailment || end_requested())
@@ -348,7 +359,7 @@ Result<> set_up_and_run(BroadcastOptions& options, const Report& report) {
   if (!trackers) return fail("the watch page: {}", trackers.error());
 
   return Station::open(options, *identity).and_then([&](const std::unique_ptr<Station>& station) {
-    for (LostEdges lost_edges;; station->move_on()) {
+    for (LostEdges lost_edges{options.origin.data / "api" / "edges.txt"};; station->move_on()) {
       Result<> outcome = run_event(*station, lost_edges, *trackers, report);
       if (!outcome || stop_requested() || options.exit_at_end) return outcome;
     }

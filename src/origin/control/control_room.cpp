@@ -6,6 +6,8 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "edge/report/describe.h"
+#include "edge/report/pulse.h"
 #include "host/gist.h"
 #include "origin/api/routes.h"
 #include "origin/status/distribution.h"
@@ -37,10 +39,11 @@ json::iterator most_repeated(json& notices) {
   });
 }
 
-std::string who_may_have(const RungInfo& rung, const Level::Terms& terms) {
+std::string who_may_have(const RungInfo& rung, const Level::Terms& terms, bool has_edges) {
   if (is_audio(rung)) return "those who ask for it, and hidden tabs";
   if (!terms.live) return "nobody: its video has stopped";
-  if (terms.price >= Level::kUnaffordable) return "nobody: the audience has too little upload";
+  if (has_edges) return "as each edge finds its viewers can carry it";
+  if (terms.price >= Level::kUnaffordable) return "nobody new in the mesh: it has too little upload";
   return terms.price > Rate{} ? fmt::format("uplinks from {:.1f} Mbit/s", terms.price.to_kbps() / 1000)
                               : "everyone";
 }
@@ -54,20 +57,28 @@ json describe(const Distribution& distribution) {
              {"edges", json::array()}};
   for (std::size_t i = 0; i < level.ladder.size(); ++i) {
     const RungCensus census = distribution.census(i);
-    shown["rungs"].push_back({{"name", level.ladder[i].name},
-                              {"kbps", kbps(level.rungs[i].rate)},
-                              {"viewers", census.viewers},
-                              {"carriers", census.carriers},
-                              {"lacking", census.lacking},
-                              {"climbing", census.climbing},
-                              {"open_to", who_may_have(level.ladder[i], level.rungs[i])}});
+    shown["rungs"].push_back(
+        {{"name", level.ladder[i].name},
+         {"kbps", kbps(level.rungs[i].rate)},
+         {"viewers", census.viewers},
+         {"carriers", census.carriers},
+         {"lacking", census.lacking},
+         {"climbing", census.climbing},
+         {"open_to", who_may_have(level.ladder[i], level.rungs[i], !distribution.edges.empty())}});
   }
   const auto add_edge = [&](const std::string& name, bool connected, const tracking::EdgeReport& edge) {
+    const tracking::Figures figures = distribution.figures_of(name);
+    const Headcount& heads = figures.experience.heads;
     shown["edges"].push_back({{"name", name},
                               {"connected", connected},
                               {"url", edge.url},
+                              {"region", figures.region.empty() ? json() : json(figures.region)},
                               {"viewers", edge.audience.viewers},
-                              {"http_viewers", edge.audience.http_viewers},
+                              {"http_viewers", heads.outside_mesh()},
+                              {"stalled", heads.stalled},
+                              {"unmeasured", heads.unmeasured},
+                              {"on_time", report::describe(heads).at("on_time")},
+                              {"load", figures.load},
                               {"room", room_of(edge)},
                               {"busy", edge.busy},
                               {"sending_kbps", kbps(edge.sending)}});
@@ -80,9 +91,9 @@ json describe(const Distribution& distribution) {
 }  // namespace
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Handout, label, text, secret)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Sample, viewers, playing, waiting, relays, browsers, decode_p50_ms,
-                                   decode_p99_ms, on_time, supply_kbps, need_kbps, origin_kbps, stream_kbps,
-                                   disk_free_mb, disk_lasts_s, net_kbps)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Sample, viewers, playing, stalled, waiting, relays, browsers,
+                                   decode_p50_ms, decode_p99_ms, on_time, supply_kbps, need_kbps, origin_kbps,
+                                   stream_kbps, disk_free_mb, disk_lasts_s, net_kbps)
 
 struct ControlRoom::Site {
   const std::string token;
@@ -124,10 +135,12 @@ struct ControlRoom::Site {
 
 Result<ControlRoom> ControlRoom::open(const Config& config, api::Controls& controls) {
   const json status = {{"addresses", json::array()},
+                       {"export_command", config.export_command},
                        {"delay_ms", config.delay_ms},
                        {"uplink_kbps", config.uplink_kbps},
                        {"net_cap_kbps", config.net_cap_kbps ? json(*config.net_cap_kbps) : json()},
                        {"distribution", describe(Distribution{})},
+                       {"audience", Pulse{}.describe()},
                        {"notices", json::array()},
                        {"samples", json::array()}};
   const std::shared_ptr<Site> site{new Site{.token = config.token, .controls = controls, .status = status}};
@@ -175,8 +188,9 @@ void ControlRoom::update(const standby::Status& status) {
   server_.post([site = site_, shown = std::move(shown)] { site->status["standby"] = shown; });
 }
 
-void ControlRoom::update(const Distribution& distribution) {
-  server_.post([site = site_, shown = describe(distribution)] { site->status["distribution"] = shown; });
+void ControlRoom::update(const Distribution& distribution, const Pulse& pulse) {
+  server_.post([site = site_, shown = json{{"distribution", describe(distribution)},
+                                           {"audience", pulse.describe()}}] { site->status.update(shown); });
 }
 
 void ControlRoom::notice(std::string text) {

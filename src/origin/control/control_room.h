@@ -12,6 +12,7 @@
 namespace mixcast {
 
 struct Distribution;
+class Pulse;
 
 // Something for the organizer to copy.
 struct Handout {
@@ -23,7 +24,8 @@ struct Handout {
 // One second of the event. Its size, and the cost of making it, do not depend on the audience.
 struct Sample {
   std::int64_t viewers = 0;
-  std::int64_t playing = 0;  // Those that have a picture. The figures are over them.
+  std::int64_t playing = 0;  // Those that have a picture.
+  std::int64_t stalled = 0;  // Those that have lost it.
   std::int64_t waiting = 0;  // For a place.
   std::int64_t relays = 0;
   std::int64_t browsers = 0;
@@ -46,7 +48,8 @@ class ControlRoom {
   struct Config {
     Address address;
     std::string token;
-    std::int64_t delay_ms = 0;  // Zero: each viewer chooses its own.
+    std::string export_command;  // Without the event and the file.
+    std::int64_t delay_ms = 0;   // Zero: each viewer chooses its own.
     std::int64_t uplink_kbps = 0;
     std::optional<std::int64_t> net_cap_kbps;  // Only with a safety net. Zero: no cap.
   };
@@ -57,7 +60,7 @@ class ControlRoom {
   void update(std::vector<Handout> handouts);
   void update(Verdict verdict, Sample sample);
   void update(const standby::Status& status);
-  void update(const Distribution& distribution);
+  void update(const Distribution& distribution, const Pulse& pulse);
   void notice(std::string text);
   void preview(Segment segment);
 

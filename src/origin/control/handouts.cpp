@@ -74,11 +74,15 @@ std::string without_title(const std::string& page_link) {
   return std::regex_replace(page_link, std::regex{R"((#[^?]*)(?:\?title=[^&]*$|(\?)title=[^&]*&))"}, "$1$2");
 }
 
+std::string export_command(const Path& data) {
+  std::error_code ignored;
+  return "mixcast archive export --data " + shell_word(std::filesystem::current_path(ignored) / data);
+}
+
 std::string export_hint(const Path& data, std::int64_t event, std::uint32_t recording) {
   if (recording == 0) return fmt::format("event {} had no video, so it has no recording", event);
-  std::error_code ignored;
-  return fmt::format("to export event {0}: mixcast archive export --data {1} --event {2} --out event-{0}.mp4",
-                     event, shell_word(std::filesystem::current_path(ignored) / data), recording);
+  return fmt::format("to export event {0}: {1} --event {2} --out event-{0}.mp4", event, export_command(data),
+                     recording);
 }
 
 std::vector<Handout> handouts_for(const Identity& identity, const std::string& stream_key,

@@ -12,6 +12,9 @@ std::vector<Handout> handouts_for(const Identity& identity, const std::string& s
 // A page's link that no longer names the event. `mixcast watch` would show that name.
 std::string without_title(const std::string& page_link);
 
+// Without the event and the file.
+std::string export_command(const Path& data);
+
 // Tells that the event has ended, with a command that exports it, also after later events. `recording` is 0
 // without video.
 std::string export_hint(const Path& data, std::int64_t event, std::uint32_t recording);

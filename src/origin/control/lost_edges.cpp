@@ -1,18 +1,45 @@
 #include "origin/control/lost_edges.h"
 
+#include <fmt/format.h>
+
+#include <fstream>
+
 #include "edge/shard/registration.h"
+#include "origin/api/settings_file.h"
 
 namespace mixcast {
 
-std::vector<std::string> LostEdges::review(const std::vector<tracking::EdgeReport>& listed,
-                                           const std::function<bool(const std::string&)>& is_dismissed) {
-  std::set<std::string> lost = std::exchange(expected_, {});
-  for (const tracking::EdgeReport& edge : listed) {
-    lost.erase(edge.certificate.name);
-    if (edge.first_shard.port != Registration::kPortAfterStop) expected_.insert(edge.certificate.name);
+// For the edges to find a tracker that has just started.
+constexpr Duration kFirstWait = 3s;
+
+LostEdges::LostEdges(Path file) : file_(std::move(file)) {
+  std::ifstream names{file_};
+  for (std::string name; std::getline(names, name);) {
+    if (tracking::check_edge_name(name)) expected_.insert(name);
   }
-  std::erase_if(lost, is_dismissed);
-  expected_.insert(lost.begin(), lost.end());
+}
+
+std::vector<std::string> LostEdges::review(const std::vector<tracking::EdgeReport>& listed,
+                                           const std::function<bool(const std::string&)>& is_revoked) {
+  std::set<std::string> lost = expected_;
+  std::set<std::string> expected;
+  for (const tracking::EdgeReport& edge : listed) {
+    const std::string& name = edge.certificate.name;
+    const bool stops = edge.first_shard.port == Registration::kPortAfterStop;
+    lost.erase(name);
+    if (!stops) expected.insert(name);
+    if (stops ? present_.erase(name) > 0 : present_.insert(name).second)
+      news_.push_back(fmt::format("edge {} has {}", name, stops ? "been stopped" : "joined"));
+  }
+  std::erase_if(lost, is_revoked);
+  expected.insert(lost.begin(), lost.end());
+  if (std::exchange(expected_, expected) != expected) {
+    worker_.post([this, text = fmt::format("{}\n", fmt::join(expected, "\n"))](const std::stop_token&) {
+      api::replace_file(file_, text).or_else(warn);
+    });
+  }
+  if (!first_review_) first_review_ = host_now();
+  if (host_now() - *first_review_ < kFirstWait) return {};
   return {lost.begin(), lost.end()};
 }
 

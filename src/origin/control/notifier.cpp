@@ -35,6 +35,8 @@ const char* kind_of(Advice::Topic topic) {
       return "trackers";
     case kRelays:
       return "relays";
+    case kCapacity:
+      return "capacity";
     case kEdges:
       return "edges";
     case kDisk:

@@ -46,6 +46,7 @@ Result<std::unique_ptr<Station>> Station::open(const BroadcastOptions& options, 
   const auto kbps = [](Rate rate) { return rate.bits_per_second / 1000; };
   ControlRoom::Config config{.address = options.control,
                              .token = identity.control_token,
+                             .export_command = export_command(options.origin.data),
                              .delay_ms = options.config.event.delay.value_or(0ms) / 1ms,
                              .uplink_kbps = kbps(options.config.uplink)};
   if (!options.page.safety_net.empty()) config.net_cap_kbps = kbps(options.config.event.net_cap);
@@ -61,6 +62,7 @@ Station::Station(const BroadcastOptions& options, const Identity& identity,
       identity_(identity),
       controls_{.has_next_event = !options.exit_at_end && options.sources.front().kind != "stdin",
                 .webhooks{options.origin.data / kFolder, identity.key, identity.link.trackers.front()},
+                .reports = api::Reports{options.origin.data / kFolder / "reports"},
                 .store = std::move(store),
                 .events = std::move(events)},
       stream_key_(controls_.store->now()->stream_key),

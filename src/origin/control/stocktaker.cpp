@@ -1,7 +1,5 @@
 #include "origin/control/stocktaker.h"
 
-#include <cmath>
-
 #include "host/metrics/resting.h"
 #include "platform/net/route.h"
 
@@ -25,6 +23,8 @@ std::vector<Metric> metrics_of(const Conditions& now) {
       {"upload_shortfall_bytes_per_second", "The relays that would let in all who wait.", now.shortfall()},
       {"reached_from_outside", "1 if viewers have come in from outside, and not fallen silent.",
        now.door.state == DoorState::kReached},
+      {"full_regions", "Regions whose edges are nearly full. Edges without a region make one.",
+       full_regions(now).size()},
       {"missing_relays", "Relays that were named with --relay, and are not there.",
        now.missing_relays.size()}};
 }
@@ -39,24 +39,55 @@ void add_rungs(const Level& level, Conditions& conditions) {
   }
 }
 
+std::vector<Conditions::Edge> serving_edges(const Distribution& distribution) {
+  std::vector<Conditions::Edge> edges;
+  for (const tracking::EdgeReport& edge : distribution.edges) {
+    const tracking::Figures figures = distribution.figures_of(edge.certificate.name);
+    if (!edge.rooms.empty()) edges.push_back({figures.region, figures.load});
+  }
+  return edges;
+}
+
 }  // namespace
 
-Stocktaker::Stock Stocktaker::take(Instant now, const OriginStats& stats, const Tracker& own,
-                                   int http_viewers) {
-  sent_.note(now, stats.bytes_sent);
+void Stocktaker::tell_tracker(Instant now, Tracker& own, const WatchPage& page) {
+  const http::Load web = page.load();
+  const std::uint64_t bytes = mesh_bytes_ + web.bytes_sent + web.bulk_bytes;
+  sent_.note(now, bytes);
+  ++site_.serial;
+  site_.experience = page.stream_stats().experience;
+  site_.experience.totals.sent_kb = static_cast<std::int64_t>(bytes / 1000);
+  site_.experience.totals.unmeasured_kb += static_cast<std::int64_t>(web.bulk_bytes / 1000);
+  own.set_site_figures(now, site_);
+}
+
+Stocktaker::Stock Stocktaker::take(Instant now, const OriginStats& stats, Tracker& own,
+                                   const WatchPage& page) {
+  mesh_sent_.note(now, mesh_bytes_ = stats.bytes_sent);
+  tell_tracker(now, own, page);
   // Viewers who joined under another machine's address know only the other trackers.
-  AudienceSummary audience = stats.audience.value_or(own.audience());
-  audience.http_viewers += http_viewers;
-  Stock stock{.has_input = gauge_.input().live(now), .vitals = gauge_.vitals(now, stats)};
+  const AudienceSummary audience = stats.audience.value_or(own.audience());
+  std::vector<tracking::NamedFigures> figures = own.figures();
+  pulse_.note(now, figures, audience.everyone - own.headcount().viewers());
+  Stock stock{.has_input = gauge_.input().live(now),
+              .mesh_rate = mesh_sent_.rate(),
+              .vitals = gauge_.vitals(now, stats)};
   stock.conditions = conditions(now, stats, own, audience);
-  if (const auto event = own.event_state(now); event && stock.has_input)
-    add_rungs(event->level, stock.conditions);
+  const auto event = own.event_state(now);
+  if (event && stock.has_input) add_rungs(event->level, stock.conditions);
   stock.sample = sample(audience, stock.conditions);
-  // Nobody reports for viewers by HTTP, who play whatever there is.
-  if (stock.has_input) stock.sample.playing += audience.http_viewers;
-  stock.sample.browsers = own.audience().browsers;
-  stock.vitals.add(tracker_vitals(own, audience));
+  stock.distribution = {.level = event ? event->level : Level{},
+                        .meshes = audience,
+                        .heads = pulse_.heads(),
+                        .edges = own.edges().reports(),
+                        .figures = std::move(figures),
+                        .from_origin = sent_.rate(),
+                        .unmeasured = pulse_.unmeasured_rate(),
+                        .input = stock.conditions.stream};
+  stock.conditions.edges = serving_edges(stock.distribution);
+  stock.vitals.add(tracker_vitals(own, audience, pulse_));
   stock.vitals.add({metrics_of(stock.conditions)});
+  stock.vitals.add({stock.distribution.metrics()});
   return stock;
 }
 
@@ -78,8 +109,7 @@ Conditions Stocktaker::conditions(Instant now, const OriginStats& stats, const T
       .rival = stats.rival,
       .uplink_assumed = options_.uplink_assumed,
       .format = gauge_.input().format(now),
-      .playing_share = audience.playing_share,
-      .on_time_share = audience.on_time_share,
+      .heads = pulse_.heads(),
       .origin_has_neighbors = stats.neighbors > 0,
       .door = door(now, own),
       .silent_trackers = silent_trackers,
@@ -110,13 +140,16 @@ Conditions::Door Stocktaker::door(Instant now, const Tracker& own) const {
 }
 
 Sample Stocktaker::sample(const AudienceSummary& audience, const Conditions& conditions) const {
-  return {.viewers = audience.viewers + audience.http_viewers,
-          .playing = std::lround(audience.viewers * audience.playing_share),
+  const Headcount& heads = pulse_.heads();
+  return {.viewers = heads.viewers(),
+          .playing = heads.playing,
+          .stalled = heads.stalled,
           .waiting = audience.shed,
           .relays = audience.relays,
+          .browsers = heads.browsers(),
           .decode_p50_ms = audience.decode_age_p50 / 1ms,
           .decode_p99_ms = audience.decode_age_p99 / 1ms,
-          .on_time = audience.on_time_share,
+          .on_time = heads.on_time_share(),
           .supply_kbps = kbps(conditions.supply()),
           .need_kbps = kbps(conditions.need()),
           .origin_kbps = kbps(sent_.rate()),

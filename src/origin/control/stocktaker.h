@@ -3,6 +3,7 @@
 #include "origin/control/advice.h"
 #include "origin/control/control_room.h"
 #include "origin/control/identity.h"
+#include "origin/status/distribution.h"
 
 namespace mixcast {
 
@@ -13,6 +14,8 @@ class Stocktaker {
     bool has_input = false;
     Conditions conditions;
     Sample sample;
+    Distribution distribution;
+    Rate mesh_rate;  // What the origin sends by UDP.
     Vitals vitals;
   };
 
@@ -26,7 +29,10 @@ class Stocktaker {
   }
   void note(const InputWait& wait) { gauge_.note(wait); }
   // Once a second.
-  [[nodiscard]] Stock take(Instant now, const OriginStats& stats, const Tracker& own, int http_viewers);
+  [[nodiscard]] Stock take(Instant now, const OriginStats& stats, Tracker& own, const WatchPage& page);
+  // A part of that: gives it the figures of the origin's web server.
+  void tell_tracker(Instant now, Tracker& own, const WatchPage& page);
+  [[nodiscard]] const Pulse& pulse() const { return pulse_; }
 
  private:
   [[nodiscard]] Conditions conditions(Instant now, const OriginStats& stats, const Tracker& own,
@@ -37,6 +43,10 @@ class Stocktaker {
   const BroadcastOptions& options_;
   const Identity& identity_;
   OriginGauge gauge_;
+  Pulse pulse_;
+  tracking::Figures site_{.run = Reader{fresh_seed()}.u32()};
+  std::uint64_t mesh_bytes_ = 0;
+  RateMeter mesh_sent_;
   RateMeter sent_;
   std::optional<standby::Status> standby_;
 };

@@ -91,7 +91,7 @@ struct WatchPage::Site {
   bool stands_by = false;
   std::atomic<bool> begun = false;
   std::mutex mutex;  // For the next two, which the origin's thread reads.
-  StreamSite::Stats stats;
+  SiteStats stats;
   std::vector<Address> visits;
   std::shared_ptr<past::ArchiveSource> archive;  // Null without rewind.
 
@@ -133,7 +133,7 @@ struct WatchPage::Site {
   void tick(Instant now) {
     page.tick(now);
     const std::scoped_lock lock{mutex};
-    stats = page.stream().stats(now);
+    stats = page.stats(now);
   }
 };
 
@@ -183,14 +183,17 @@ void WatchPage::share_uplink(Rate uplink, Rate used, bool is_assumed) {
 }
 
 void WatchPage::set_edges(const std::vector<tracking::EdgeReport>& edges) {
-  if (site_->page.past() == nullptr) return;
+  std::vector<tracking::EdgeContact> contacts;
   std::vector<Address> hosts;
   std::vector<std::string> urls;
   for (const tracking::EdgeReport& edge : edges) {
+    contacts.push_back({edge.first_shard, static_cast<int>(edge.rooms.size()), edge.url});
     hosts.push_back(edge.first_shard);
     if (!edge.url.empty()) urls.push_back(edge.url);
   }
-  server_.post([site = site_, hosts, urls] {
+  server_.post([site = site_, contacts, hosts, urls] {
+    site->page.reports().set_edges(contacts);
+    if (site->page.past() == nullptr) return;
     site->page.past()->set_edges(hosts);
     site->page.description()["rewind"]["edges"] = urls;
   });
@@ -226,7 +229,7 @@ void WatchPage::set_horizon(const Horizon& horizon) {
   if (site_->archive) site_->archive->set_horizon(horizon);
 }
 
-StreamSite::Stats WatchPage::stream_stats() const {
+SiteStats WatchPage::stream_stats() const {
   const std::scoped_lock lock{site_->mutex};
   return site_->stats;
 }

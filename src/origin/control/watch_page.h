@@ -59,7 +59,9 @@ class WatchPage {
   void set_standing_by(bool stands_by);
   void set_horizon(const Horizon& horizon);
   // As of a moment ago.
-  [[nodiscard]] StreamSite::Stats stream_stats() const;
+  [[nodiscard]] SiteStats stream_stats() const;
+  // In all answers and streams.
+  [[nodiscard]] http::Load load() const { return server_.load(); }
   // Holds the page's downloads, the HTTP streams and the past to what the mesh, which now sends at `used`,
   // can spare of `uplink`.
   void share_uplink(Rate uplink, Rate used, bool is_assumed);

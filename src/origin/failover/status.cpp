@@ -89,6 +89,7 @@ Status describe(Instant now, const Election& election, std::span<const Partner> 
                 .copied = copier.shelf().copied(),
                 .damaged = copier.damaged(),
                 .no_failover = why_no_failover(now, own, partners, registrar),
+                .lacks_etcd = registrar.up_since(now) == kNever,
                 .one_disk = election.clearance().alone(),
                 .went_on_at = went_on_at(election.end(), partners, registrar)};
   if (!own.acts() && !own.ready()) status.not_ready = explain("this standby", own.flaw);

@@ -36,6 +36,7 @@ struct Status {
   std::optional<std::string> no_fit_server;
   // Set if this one acts, and yet publishes nothing until it is ordered to: the same.
   std::optional<std::string> withheld;
+  bool lacks_etcd = false;
   bool tied = false;               // A ready standby would go on with the very next frame.
   bool one_disk = false;           // It publishes without waiting for a partner's disk.
   bool input_on_one_disk = false;  // Some kept input has yet to be copied.

@@ -40,7 +40,7 @@ std::vector<Metric> viewer_metrics(const ViewerStats& stats) {
 
 }  // namespace
 
-Vitals tracker_vitals(const Tracker& tracker, const AudienceSummary& all) {
+Vitals tracker_vitals(const Tracker& tracker, const AudienceSummary& all, const Pulse& pulse) {
   const TrackerStats stats = tracker.stats();
   const std::vector<tracking::EdgeReport> edges = tracker.edges().reports();
   Rate edges_sending;
@@ -49,7 +49,7 @@ Vitals tracker_vitals(const Tracker& tracker, const AudienceSummary& all) {
     edges_sending.bits_per_second += edge.sending.bits_per_second;
     for (const int room : edge.rooms) edges_room += room;
   }
-  return {
+  Vitals vitals{
       {{"tracker_sent_bytes_total", "Whole IP packets sent.", stats.bytes_sent},
        {"tracker_dropped_datagrams_total", "Malformed, replayed and forged datagrams.", stats.dropped},
        {"tracker_requests_total", "Requests from viewers.", stats.requests},
@@ -65,29 +65,22 @@ Vitals tracker_vitals(const Tracker& tracker, const AudienceSummary& all) {
        {"edges", "Edges that the tracker lists.", edges.size()},
        {"edges_room_viewers", "How many more joiners all edges would admit now.", edges_room},
        {"edges_sending_bytes_per_second", "What all edges send.", edges_sending},
-       {"audience_http_viewers", "Viewers outside the mesh, by HTTP.", all.http_viewers},
-       {"audience_viewers", "Viewers known to the tracker.", all.viewers},
-       {"audience_browser_viewers", "Viewers that run in a browser.", stats.browsers},
        {"audience_receiving_viewers", "Viewers that have the stream, at most 8 of one address.",
         all.receiving},
-       {"audience_playing_ratio", "The share of viewers that have a picture.", all.playing_share},
        {"audience_relays", "Relays known to the tracker.", all.relays},
        {"audience_waiting_viewers", "Viewers that wait for a place, since upload is short.", all.shed},
        {"audience_decode_age_median_seconds", "The median viewer's decode age.", all.decode_age_p50},
        {"audience_decode_age_slowest_seconds", "The decode age that 99% of viewers beat.",
         all.decode_age_p99},
-       {"audience_on_time_ratio", "The share of segments played on time.", all.on_time_share},
        {"audience_uplink_bytes_per_second", "What all viewers could send.", all.upload_capacity},
        {"audience_safety_net_bytes_per_second", "What all viewers take from the safety net.", all.net_rate},
        {"audience_upload_bytes_per_second", "What all viewers send.", all.upload_used}},
       unless(stats.knows_origin,
              stats.other_versions == 0
                  ? "no origin has announced itself"
-                 : "no origin has announced itself, but a mixcast of another version has asked"),
-      {{"audience_decode_age_seconds", "Viewers' typical ages of decoding, one count for each report.",
-        stats.decode_ages},
-       {"audience_play_age_seconds", "How far behind live viewers play, one count for each report.",
-        stats.play_ages}}};
+                 : "no origin has announced itself, but a mixcast of another version has asked")};
+  vitals.add(pulse.vitals());
+  return vitals;
 }
 
 void ViewerGauge::note(Instant now, const ViewerEvent& event) {
@@ -195,7 +188,7 @@ std::optional<std::string> OriginGauge::ailment(Instant now, const OriginStats& 
     return fmt::format("joiners cannot decode the video: the input lacks {}",
                        format.lacks_tables ? "a PAT and PMT" : "parameter sets in its keyframes");
   if (stats.silent_trackers.size() == trackers_) return "no tracker answers, so nobody can join";
-  return unless(!stats.audience || stats.audience->served_share() >= kLeastServedShare,
+  return unless(!stats.audience || stats.audience->served_share() >= Headcount::kLeastServed,
                 "few viewers play on time");
 }
 

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "edge/report/pulse.h"
 #include "host/metrics/vitals.h"
 #include "origin/run_origin.h"
 #include "origin/status/copy_meter.h"
@@ -16,11 +17,8 @@ namespace mixcast {
 // Takes a role's vitals, once a second.
 using Report = std::function<void(Vitals)>;
 
-// A server is not healthy if its audience plays less than this share of the video on time.
-inline constexpr double kLeastServedShare = 0.8;
-
 // A tracker is healthy once it has heard of an origin.
-Vitals tracker_vitals(const Tracker& tracker, const AudienceSummary& all);
+Vitals tracker_vitals(const Tracker& tracker, const AudienceSummary& all, const Pulse& pulse);
 
 // A viewer is healthy while it plays.
 class ViewerGauge {

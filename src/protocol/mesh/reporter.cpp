@@ -16,9 +16,15 @@ tracking::Sources sources_of(Instant now, const Lanes& lanes, const Neighborhood
 
 }  // namespace
 
-Reporter::Reporter(Instant now, const Playback& playback, TrackerClient& trackers, bool relay,
-                   Conduct* conduct)
-    : playback_(playback), trackers_(trackers), relay_(relay), conduct_(conduct), reported_(now) {}
+Reporter::Reporter(Instant now, Duration startup, const Playback& playback, TrackerClient& trackers,
+                   bool relay, Conduct* conduct)
+    : playback_(playback),
+      trackers_(trackers),
+      relay_(relay),
+      conduct_(conduct),
+      meter_(now - startup),
+      now_(now),
+      reported_(now) {}
 
 void Reporter::state(Instant now, Swarm& swarm) {
   Exchange& exchange = swarm.exchange();
@@ -34,7 +40,8 @@ void Reporter::state(Instant now, Swarm& swarm) {
   trackers_.state(std::move(*statement));
 }
 
-void Reporter::tick(Instant now, const Switcher& swarms, bool shed, Rate net_rate) {
+void Reporter::tick(Instant now, const Switcher& swarms, const ViewerStats& stats, bool shed, Rate net_rate) {
+  now_ = now;
   for (Swarm* swarm : swarms.all()) state(now, *swarm);
   const Exchange& exchange = swarms.watched().exchange();
   const Store& store = swarms.watched().store();
@@ -50,9 +57,11 @@ void Reporter::tick(Instant now, const Switcher& swarms, bool shed, Rate net_rat
                     .waiting = !playback_.playing(),
                     .relay = relay_,
                     .shed = shed,
+                    .reports_elsewhere = reports_elsewhere_,
                     .play_age = playback_.delay(),
                     .net_rate = net_rate,
                     .ladder = swarms.presence()};
+  if (meter_.start()) trackers_.set_viewing(*meter_.start(), meter_.viewing(now, stats));
   if (conduct_ != nullptr) conduct_->amend(presence);
   trackers_.set_presence(presence);
   reported_ = now;

@@ -107,6 +107,7 @@ void Swarm::handle_coded(Instant now, const Neighbor& from, const wire::Coded& p
   ++host_.stats.coded_received;
   ++host_.stats.coded_redundant;
   if (!packet.lane) ++host_.stats.coded_repairs;
+  (trackers_.is_server(from.peer) ? host_.stats.server_bytes : host_.stats.peer_bytes) += packet.row.size();
   const bool ordered =
       packet.lane ? lanes_[*packet.lane].expects(now, from.id) : fetcher_.ordered(packet.header.id, from.id);
   const auto born = birth_of(now, packet.header);

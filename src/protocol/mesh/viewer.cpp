@@ -40,12 +40,15 @@ Viewer::Viewer(Instant now, const Crypto& crypto, ViewerConfig config, const See
       swarms_(host_, *this, std::move(config.rung), config.all_rungs),
       playback_(now - config.startup, store(), events_),
       joiner_(now, store(), neighbors().all(), playback_, *config.transport),
-      reporter_(now, playback_, trackers_, config.relay_uplink.has_value(), host_.exchange.conduct.get()),
+      reporter_(now, config.startup, playback_, trackers_, config.relay_uplink.has_value(),
+                host_.exchange.conduct.get()),
       on_verified_(std::move(config.on_verified)),
       next_tick_(now) {
   playback_.set_least_delay(config.least_delay);
   playback_.set_most_delay(config.most_delay);
-  trackers_.set_presence({.relay = config.relay_uplink.has_value()});
+  trackers_.set_presence(
+      {.relay = config.relay_uplink.has_value(), .reports_elsewhere = config.reports_elsewhere});
+  reporter_.set_reports_elsewhere(config.reports_elsewhere);
   trackers_.set_ticket(std::move(config.ticket));
   if (config.transport->connects) trackers_.keep_to_one_tracker(now);
 }
@@ -106,6 +109,7 @@ std::optional<ViewerEvent> Viewer::poll_event() {
   if (events_.empty()) return std::nullopt;
   ViewerEvent event = std::move(events_.front());
   events_.pop_front();
+  reporter_.note(event);
   return event;
 }
 
@@ -217,7 +221,7 @@ void Viewer::tick(Instant now) {
   play(now);
   playback_.break_silence(now, hindrance(now));
   for (Swarm* swarm : swarms_.all()) swarm->tick(now);
-  reporter_.tick(now, swarms_, joiner_.state() == Joiner::State::kSuspended, backing_.claim);
+  reporter_.tick(now, swarms_, host_.stats, joiner_.state() == Joiner::State::kSuspended, backing_.claim);
 }
 
 void Viewer::admit(Instant now) {

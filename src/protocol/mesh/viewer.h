@@ -34,6 +34,7 @@ class Viewer final : public Node, private Swarm::Player {
   void set_held_back(std::span<const HeldBack> all) { host_.table->held_back.assign(all.begin(), all.end()); }
   void set_reaches_browsers(bool reaches) { trackers_.set_reaches_browsers(reaches); }
   void set_http_viewers(int count) { trackers_.set_http_viewers(count); }
+  void set_reports_elsewhere(bool does) { reporter_.set_reports_elsewhere(does); }
   // Replaces the `rung` of its config.
   void wish_for(RungWish wish) { swarms_.set_wish(std::move(wish)); }
 

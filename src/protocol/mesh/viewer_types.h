@@ -40,7 +40,8 @@ struct ViewerConfig {
   std::optional<Rate> relay_uplink;
   // For an edge: it always orders its lanes sealed, so that its shards can seal theirs.
   bool wants_seals = false;
-  std::string ticket;  // For an event that needs one.
+  bool reports_elsewhere = false;  // See Presence.
+  std::string ticket;              // For an event that needs one.
   // A ticket's seat belongs to a link key. A viewer that comes back with the same one has its seat at once.
   std::optional<Key> link_secret;
   RungWish rung;
@@ -115,6 +116,8 @@ struct ViewerStats {
   std::uint64_t coded_received = 0;
   std::uint64_t coded_redundant = 0;
   std::uint64_t coded_repairs = 0;  // Of those received, how many answered a repair order.
+  std::uint64_t server_bytes = 0;   // Their rows, from the origin or an edge,
+  std::uint64_t peer_bytes = 0;     // and from all others.
   std::uint64_t coded_sent = 0;
   std::uint64_t bytes_sent = 0;     // Whole IP packets.
   std::uint64_t control_bytes = 0;  // Of those, all but coded packets.

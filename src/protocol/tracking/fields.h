@@ -26,6 +26,12 @@ class Encoder {
   void u64(auto value) { out_.u64(static_cast<std::uint64_t>(value)); }
   void choice(auto value, auto /*last*/) { out_.u8(static_cast<std::uint8_t>(value)); }
   void millis(Duration value) { out_.u16(std::clamp<std::int64_t>(value / 1ms, 0, 0xffff)); }
+  void tenths(Duration value) { u32(value / 100ms); }
+  void percent(double value) { out_.u16(std::clamp<std::int64_t>(std::llround(100 * value), 0, 0xffff)); }
+  // These wrap around.
+  void counter(std::int64_t value) { out_.u48(value); }
+  void counter(std::uint64_t value) { out_.u32(value); }
+  void short_counter(std::int64_t value) { out_.u32(value); }
   void kbps(Rate value) { u32(value.bits_per_second / 1000); }
   void share(double value) { out_.u16(std::lround((value > 0 ? std::min(value, 1.0) : 0) * 0xffff)); }
   void time(EventTime value) { u64(value.time_since_epoch().count()); }
@@ -85,6 +91,11 @@ class Decoder {
     require(value <= last);
   }
   void millis(Duration& value) { value = in_.u16() * 1ms; }
+  void tenths(Duration& value) { value = std::int64_t{in_.u32()} * 100ms; }
+  void percent(double& value) { value = in_.u16() / 100.0; }
+  void counter(std::int64_t& value) { value = in_.u48(); }
+  void counter(std::uint64_t& value) { value = in_.u32(); }
+  void short_counter(std::int64_t& value) { value = in_.u32(); }
   void kbps(Rate& value) { value = {std::int64_t{in_.u32()} * 1000}; }
   void share(double& value) { value = in_.u16() / double{0xffff}; }
   void time(EventTime& value) {

@@ -8,6 +8,7 @@ namespace {
 constexpr std::uint8_t kFirstType = 0x80;  // The others follow in the order of Message.
 constexpr std::string_view kClaimContext = "mixcast announce";
 constexpr std::string_view kReportContext = "mixcast edge report";
+constexpr std::string_view kFiguresContext = "mixcast edge figures";
 constexpr std::string_view kListContext = "mixcast edge list";
 
 // Last in a message, and only in a ladder.
@@ -33,7 +34,8 @@ void layout(Io& io, Field<Io, Request>& request) {
   bool on_net = presence.net_rate != Rate{};
   bool serves_http = presence.http_viewers != 0;
   bool in_ladder = presence.ladder.watched != kWholeStream || request.sought != kWholeStream;
-  io.flags(presence.waiting, presence.relay, presence.shed, on_net, request.receipt, serves_http, in_ladder);
+  io.flags(presence.waiting, presence.relay, presence.shed, on_net, request.receipt, serves_http, in_ladder,
+           presence.reports_elsewhere);
   io.u8(presence.spare_lanes);
   io.kbps(presence.upload_capacity);
   io.kbps(presence.upload_used);
@@ -42,6 +44,10 @@ void layout(Io& io, Field<Io, Request>& request) {
   io.share(presence.on_time_share);
   if (on_net) io.kbps(presence.net_rate);
   if (serves_http) io.u32(presence.http_viewers);
+  if (!presence.reports_elsewhere && !presence.relay) {
+    io.millis(request.start);
+    layout(io, request.viewing);
+  }
   if (in_ladder) {
     for (auto* rung :
          {&request.sought, &presence.ladder.watched, &presence.ladder.carried, &presence.ladder.ceiling})
@@ -174,13 +180,12 @@ void layout(Io& io, Field<Io, Status>& status) {
   if (status.running_clock) io.time(*status.running_clock);
   if (status.retold_clock) io.time(*status.retold_clock);
   if (status.audience) layout(io, *status.audience);
+  if (status.audience) io.u32(status.audience->everyone);
   if (status.key) io.bytes(*status.key);
   if (status.published) io.u48(*status.published);
   bool on_net = status.audience && status.audience->net_rate != Rate{};
-  bool by_http = status.audience && status.audience->http_viewers != 0;
   bool in_ladder = status.audience && !status.audience->ladder.rungs.empty();
-  io.last_flags(on_net, status.receipt, by_http, in_ladder, status.generation, status.vouch);
-  if (by_http && status.audience) io.u32(status.audience->http_viewers);
+  io.last_flags(on_net, status.receipt, in_ladder, status.generation, status.vouch);
   if (on_net && status.audience) io.kbps(status.audience->net_rate);
   if (status.receipt) layout(io, *status.receipt);
   if (in_ladder && status.audience) layout(io, status.audience->ladder);
@@ -274,7 +279,6 @@ void layout(Io& io, Field<Io, EdgeReport>& report) {
   io.u64(report.feeder);
   io.u48(report.newest);
   layout(io, report.audience);
-  io.u32(report.audience.http_viewers);
   io.kbps(report.audience.net_rate);
   layout(io, report.audience.ladder);
   io.kbps(report.sending);
@@ -362,6 +366,25 @@ void layout(Io& io, Field<Io, EdgeHosts>& all) {
   for (auto& host : all.hosts) io.u64(host);
 }
 
+template <typename Io>
+void layout(Io& io, Field<Io, Figures>& figures) {
+  io.u32(figures.run);
+  io.u32(figures.serial);
+  io.sized(figures.region, kMaxRegionBytes);
+  io.percent(figures.load);
+  const auto count = [&](auto& value) { io.counter(value); };
+  for_each_count(count, figures.experience.heads);
+  for_each_count(count, figures.experience.totals);
+}
+
+template <typename Io>
+void layout(Io& io, Field<Io, SentFigures>& sent) {
+  layout(io, sent.figures);
+  io.flags(sent.signature);
+  if (sent.signature) io.bytes(*sent.signature);
+  if (!sent.signature) io.u64(sent.secret);
+}
+
 template <std::size_t kIndex = 0>
 std::optional<Message> decode_body(int index, Decoder& decoder) {
   if constexpr (kIndex == std::variant_size_v<Message>) {
@@ -415,6 +438,17 @@ SignedClaim sign_claim(const Crypto& crypto, const EventKey& key, const Claim& c
 bool is_authentic(const Crypto& crypto, const ChannelId& channel, const SignedClaim& held) {
   std::array<std::uint8_t, kMaxDatagram> buffer;
   return crypto.verify(channel, kClaimContext, signed_bytes(held.claim, buffer), held.signature);
+}
+
+SentFigures sign_figures(const Crypto& crypto, const EventKey& edge, const Figures& figures) {
+  std::array<std::uint8_t, kMaxDatagram> buffer;
+  return {figures, crypto.sign(edge, kFiguresContext, signed_bytes(figures, buffer))};
+}
+
+bool is_authentic(const Crypto& crypto, const EdgeCertificate& edge, const SentFigures& sent) {
+  std::array<std::uint8_t, kMaxDatagram> buffer;
+  return sent.signature &&
+         crypto.verify(edge.key, kFiguresContext, signed_bytes(sent.figures, buffer), *sent.signature);
 }
 
 EdgeList sign_list(const Crypto& crypto, const EventKey& key, EdgeList list) {

@@ -9,6 +9,7 @@
 #include "protocol/ticket/pass.h"
 #include "protocol/tracking/beacon.h"
 #include "protocol/tracking/edge_credential.h"
+#include "protocol/tracking/experience.h"
 #include "protocol/tracking/presence.h"
 #include "protocol/tracking/receipt.h"
 #include "protocol/tracking/statement.h"
@@ -34,6 +35,8 @@ inline constexpr std::size_t kMaxDocuments = 2;
 inline constexpr std::size_t kMaxDocumentBytes = 1 << 20;
 inline constexpr std::size_t kDocumentPieceBytes = 1150;
 inline constexpr Duration kEdgeReportPeriod = 250ms;
+inline constexpr Duration kFiguresPeriod = 1s;
+inline constexpr std::size_t kMaxRegionBytes = 32;
 
 // In place of the origin's address: "where you have reached this tracker".
 inline constexpr Address kAtTracker{};
@@ -70,6 +73,9 @@ struct Request {
   std::optional<ticket::Envelope> ticket;  // Never with padding.
   Rung sought =
       kWholeStream;  // In which it wants candidates. A joiner that knows no ladder gets the base rung.
+  // Unless it is a relay, or reports elsewhere.
+  Duration start{};  // Until its first picture. Zero before that.
+  Viewing viewing;
 };
 
 enum class Refusal : std::uint8_t { kNone, kNoOrigin, kBusy, kTicket };
@@ -316,15 +322,34 @@ struct Progress {
   SegmentId newest = 0;  // That the one who answers knows to be published.
 };
 
+// What one server's viewers get.
+struct Figures {
+  std::uint32_t run = 0;  // Random. The totals count from its start.
+  std::uint32_t serial = 0;
+  std::string region;
+  double load = 0;  // See Coordinator::load().
+  Experience experience;
+
+  [[nodiscard]] bool follows(const Figures& last) const { return run != last.run || serial > last.serial; }
+};
+
+// Every kFiguresPeriod, from an edge to each tracker, and from an origin's tracker to its siblings. It gets
+// no answer.
+struct SentFigures {
+  Figures figures;
+  std::optional<Signature> signature;  // An edge's.
+  std::uint64_t secret = 0;            // Otherwise the siblings'.
+};
+
 using Message = std::variant<Request, Reply, Introduce, Knock, Announce, Status, Statement, Verdicts,
                              VersionNotice, Copy, Errand, Referral, SignedEdgeReport, EdgeAnswer, EdgeList,
-                             SeatClaims, SeatAnswer, EdgeHosts, DocumentPiece, Progress>;
+                             SeatClaims, SeatAnswer, EdgeHosts, DocumentPiece, Progress, SentFigures>;
 
-// Of what comes from a host that has a tracker, these are for our tracker: an Announce, a Copy, an Errand or
-// an EdgeList.
+// Of what comes from a host that has a tracker, these are for our tracker: an Announce, a Copy, an Errand,
+// an EdgeList or SentFigures.
 constexpr bool is_for_tracker(ByteView datagram) {
   return datagram.front() == 0x84 || datagram.front() == 0x89 || datagram.front() == 0x8a ||
-         datagram.front() == 0x8e;
+         datagram.front() == 0x8e || datagram.front() == 0x94;
 }
 
 // Returns the datagram's size. `buffer` holds at least kMaxDatagram bytes.
@@ -338,6 +363,8 @@ constexpr bool is_for_tracker(ByteView datagram) {
                                            const EdgeReport& report);
 // Its certificate too.
 [[nodiscard]] bool is_authentic(const Crypto& crypto, const ChannelId& channel, const SignedEdgeReport& held);
+[[nodiscard]] SentFigures sign_figures(const Crypto& crypto, const EventKey& edge, const Figures& figures);
+[[nodiscard]] bool is_authentic(const Crypto& crypto, const EdgeCertificate& edge, const SentFigures& sent);
 [[nodiscard]] EdgeList sign_list(const Crypto& crypto, const EventKey& key, EdgeList list);
 [[nodiscard]] bool is_authentic(const Crypto& crypto, const ChannelId& channel, EdgeList list);
 [[nodiscard]] std::uint64_t tag_of_host(const Crypto& crypto, const Address& shard);

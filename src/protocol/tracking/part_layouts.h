@@ -85,4 +85,12 @@ void layout(Io& io, Field<Io, DocumentPlace>& place) {
   io.u32(place.offset);
 }
 
+template <typename Io>
+void layout(Io& io, Field<Io, Viewing>& viewing) {
+  io.tenths(viewing.played);
+  io.tenths(viewing.stalled);
+  for (auto* count : {&viewing.stalls, &viewing.played_kb, &viewing.server_kb, &viewing.peer_kb})
+    io.short_counter(*count);
+}
+
 }  // namespace mixcast::tracking

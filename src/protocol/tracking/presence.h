@@ -16,7 +16,9 @@ struct Presence {
   double on_time_share = 1;
   bool waiting = false;  // It has no picture yet, or has been told to wait.
   bool relay = false;
-  bool shed = false;     // It waits for a place, since upload is short.
+  bool shed = false;  // It waits for a place, since upload is short.
+  // Its page tells a web server how it fares, and is counted there. Or it is the relay of an edge.
+  bool reports_elsewhere = false;
   int http_viewers = 0;  // Whom a relay serves by WebSocket, HLS or the HTTP stream.
   Duration play_age{};
   Rate net_rate;  // What it takes from the safety net, or would if it were let.
@@ -31,8 +33,8 @@ enum class Reach : std::uint8_t {
   kSymmetric,  // Two trackers see it at different addresses, so it can talk only to open hosts.
 };
 
-// The whole audience, as one tracker sees it. Relays add only to the upload. The ages and the upload are over
-// those that are receiving.
+// The meshes, as one tracker sees them. Relays add only to the upload. The ages and the upload are over those
+// that are receiving. The two shares are by the votes of the whole audience: see Headcount.
 struct AudienceSummary {
   int viewers = 0;
   int receiving = 0;
@@ -47,10 +49,10 @@ struct AudienceSummary {
   Rate upload_median;        // Of one viewer's capacity.
   double playing_share = 1;  // Of the viewers. `on_time_share` is over these.
   int relays = 0;
-  int browsers = 0;      // Among the viewers.
-  Rate net_rate;         // From the safety net, in all.
-  LadderCensus ladder;   // Without rungs in an event with one quality.
-  int http_viewers = 0;  // Beside the viewers, and outside the mesh.
+  int browsers = 0;     // Among the viewers.
+  Rate net_rate;        // From the safety net, in all.
+  LadderCensus ladder;  // Without rungs in an event with one quality.
+  int everyone = 0;     // In the meshes or not.
 
   [[nodiscard]] double served_share() const { return playing_share * on_time_share; }
 };

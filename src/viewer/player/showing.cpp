@@ -71,6 +71,8 @@ std::string Showing::status_json(Instant now) const {
       {"stream_kbps", stats_.stream_rate.to_kbps()},
       {"upload_kbps", upload_.rate().to_kbps()},
       {"max_upload_kbps", max_upload_ ? json(max_upload_->to_kbps()) : json()},
+      {"server_bytes", stats_.server_bytes},
+      {"peer_bytes", stats_.peer_bytes},
       {"sent_bytes", stats_.bytes_sent}};
   return status.dump(-1, ' ', false, json::error_handler_t::replace);
 }

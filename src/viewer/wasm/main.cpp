@@ -24,7 +24,7 @@ FROM_WORKER(video) void worker_video(int stream, const std::uint8_t* media, std:
 FROM_WORKER(videoEnd) void worker_video_end(int stream);
 FROM_WORKER(status)
 void worker_status(const char* json, std::size_t size, bool plays_streamed, bool edge_is_lost, bool is_stuck,
-                   bool line_is_full, int ceiling);
+                   bool line_is_full, int ceiling, const char* shard, std::size_t shard_size);
 FROM_WORKER(event) void worker_event(const char* json, std::size_t size);
 
 // There is one thread, and it never exits.
@@ -105,6 +105,7 @@ class Peer {
     viewer_.limit_upload(most);
     showing_.set_max_upload(most);
   }
+  void set_reports_elsewhere(bool does) { viewer_.set_reports_elsewhere(does); }
   void wish_for(RungWish wish) { pick_.set(std::move(wish)); }
   void open_video(int id) {
     showing_.feed().add_page(read_clock(), video_ = std::make_shared<WorkerStream>(id));
@@ -190,8 +191,10 @@ class Peer {
   void tell_status(Instant now) {
     next_status_ = now + kStatusInterval;
     const std::string status = showing_.status_json(now);
+    const std::string shard = viewer_.trackers().edge() ? viewer_.trackers().edge()->address.to_string() : "";
     worker_status(status.data(), status.size(), stream_.is_played(now), edge_.is_lost(now),
-                  stream_.is_stuck(now), stream_.line_is_full(), viewer_.ceiling());
+                  stream_.is_stuck(now), stream_.line_is_full(), viewer_.ceiling(), shard.data(),
+                  shard.size());
   }
 
   Viewer viewer_;
@@ -275,6 +278,7 @@ TO_WORKER(limitUpload) void limit_upload(int kbps) { peer->limit_upload(limit_of
 TO_WORKER(wishFor) void wish_for(std::size_t size, int max_height, bool hidden) {
   peer->wish_for({.name = std::string{input_text(size)}, .max_height = max_height, .hidden = hidden});
 }
+TO_WORKER(setReportsElsewhere) void set_reports_elsewhere(bool does) { peer->set_reports_elsewhere(does); }
 TO_WORKER(stop) void stop() { peer->stop(); }
 // Milliseconds until the next turn, or -1 for none.
 TO_WORKER(turn) double turn() { return to_ms(peer->turn().value_or(-1ms)); }

@@ -71,6 +71,7 @@ void TrackerClient::set_presence(const Presence& presence) {
   const bool began = plays || (presence.receiving && !presence_.receiving);
   const bool changed = plays || presence.receiving != presence_.receiving ||
                        presence.shed != presence_.shed ||
+                       presence.reports_elsewhere != presence_.reports_elsewhere ||
                        presence.ladder.watched != presence_.ladder.watched ||
                        (presence.spare_lanes > 0) != (presence_.spare_lanes > 0);
   presence_.http_viewers = std::exchange(presence_, presence).http_viewers;

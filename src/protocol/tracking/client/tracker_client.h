@@ -46,6 +46,11 @@ class TrackerClient {
   // For a browser, before anything is sent: see Homing.
   void keep_to_one_tracker(Instant now);
   void set_presence(const Presence& presence);
+  // From its first picture on, which took `start`.
+  void set_viewing(Duration start, const Viewing& viewing) {
+    own_extras().start = start;
+    own_extras().viewing = viewing;
+  }
   void set_http_viewers(int count) { presence_.http_viewers = count; }
   // The outer end of the port that the home's router has opened for us, if any.
   void set_mapping(const std::optional<Address>& outer);
@@ -107,6 +112,11 @@ class TrackerClient {
   [[nodiscard]] std::optional<Contact> backup_edge() const {
     return backup() ? backup()->relay() : std::nullopt;
   }
+  // Whether that is the origin, or the relay of our shard or of its backup.
+  [[nodiscard]] bool is_server(PeerId peer) const {
+    const auto is_it = [&](const std::optional<Contact>& shard) { return shard && shard->id == peer; };
+    return (beacon() && beacon()->origin == peer) || is_it(edge()) || is_it(backup_edge());
+  }
   // The shard that we are at, or were last referred to.
   [[nodiscard]] std::optional<Address> shard() const { return referrals_ ? referrals_->shard : std::nullopt; }
   [[nodiscard]] std::optional<EventState> event_state(Instant now) const;
@@ -131,12 +141,14 @@ class TrackerClient {
   static constexpr Duration kFedFor = 500ms;
 
   using Reply = tracking::Reply;
-  // What most clients never have.
+  // What a client does not have at first.
   struct Extras {
     Level level;
     SegmentId level_run = 0;
     Instant asked_for_level = kLongAgo;
     std::optional<std::string> version_mismatch;
+    Duration start{};
+    Viewing viewing;
   };
   struct Receipts {
     Receipt highest;
