@@ -96,7 +96,10 @@ class EdgeProcess final : public Process, private Node {
     site_.set_event(plan.conditions.event);
     site_.set_bandwidth(plan.stream_bandwidth);
     site_.set_bandwidth_to_resume(plan.bandwidth_to_resume);
-    site_.set_route({plan.open_shards, tracking::urls_of(registration_.neighbors()), plan.base});
+    site_.set_route({.shards = plan.open_shards,
+                     .edges = tracking::urls_of(registration_.neighbors()),
+                     .base = plan.base,
+                     .unlisted = registration_.standing() != tracking::EdgeStanding::kListed});
     if (now - traced_ >= 1s) trace(traced_ = now, survey, plan);
   }
 

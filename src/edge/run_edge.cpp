@@ -160,7 +160,10 @@ class EdgeHost {
     site_->share_uplink(config_.uplink, sending);
     site_->describe(page_.read(registration_.bulletin()).value_or(PageDetails{options_.title}),
                     registration_.viewers());
-    site_->set_route({plan.open_shards, tracking::urls_of(registration_.neighbors()), plan.base});
+    site_->set_route({.shards = plan.open_shards,
+                      .edges = tracking::urls_of(registration_.neighbors()),
+                      .base = plan.base,
+                      .unlisted = registration_.standing() != tracking::EdgeStanding::kListed});
     std::vector<Address> others;
     for (const tracking::EdgeContact& edge : registration_.neighbors()) others.push_back(edge.first_shard);
     site_->set_other_edges(others);

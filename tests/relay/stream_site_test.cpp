@@ -135,6 +135,13 @@ TEST_F(HttpStream, ANewEdgeSendsAReturningPageOnUntilItHasThePast) {
   EXPECT_EQ(open("resumes=1&age_ms=3300")->segments.at(0), 20);
 }
 
+TEST_F(HttpStream, ANewEdgeSendsAReturningPageOnUntilItKnowsThatItIsTheOnlyOne) {
+  site_.set_route({.unlisted = true});
+  EXPECT_EQ(open("resumes=1&age_ms=3300")->response.status, 503);
+  site_.set_route({.shards = {Address::loopback(1)}});
+  EXPECT_EQ(open("resumes=1&age_ms=3300")->response.status, 200);
+}
+
 TEST_F(HttpStream, PutsSegmentsInOrderAndGivesUpOneThatStaysAway) {
   const auto client = open();
   add({10, 12, 11, 14, 15});

@@ -24,6 +24,7 @@ class StreamSite {
     std::vector<std::string> edges;
     std::optional<Rung> base;           // Of those shards. By default the origin's.
     std::vector<std::string> partners;  // An origin's. Streams are told of them after the edges.
+    bool unlisted = false;  // An edge that no tracker has answered yet, so that it may not know of others.
   };
   struct Stats {
     int streams = 0;
