@@ -1,14 +1,22 @@
-# Rewind has segments that no server announced (open)
+# Rewind has segments that no server announced
 
 **How it showed.** Under random gaps and kills, a slice had 38 segments for which no server had written a `published` line. Each of four runs had some, mostly one to three.
 
 **Cause.** A successor stored its backlog of 68 segments in one go, and was killed 0.1 s after the handover, before its partner's receipt. It came back, won the next term, and went on behind them.
 They are the encoder's video, each moment once, and the export has them too. A segment is stored before it is announced, so a kill in between always leaves such a rest.
 
-| Option | Why not |
+**Fix, for a server that follows itself.** It writes the number of each line into `announced` before the line. When its next term goes on from later segments of its own, it announces those first.
+That is exact, and it is the usual case for a large rest: a backlog means that the partner lacked input, or was away. The mark is kept only with `--events`.
+
+**Still open.** A partner that takes over goes on from its copies, and cannot know which had their lines. So a few segments, or rarely a backlog, still have none. Nor does a rest of over 1,000.
+
+**Test.** `product.unannounced`. With a ladder, the outside check found each announced version equal to rewind's in four runs.
+
+**Cost.** With partners and `--events`, one write to the page cache for each segment, and a read of the rest during that failover. Neither was measured. It adds 120 lines.
+
+| Other options | Why not |
 | --- | --- |
 | A successor announces all that it inherits beyond what it has heard of | It cannot know what its predecessor wrote last. Most failovers would announce a few numbers twice, and a restarted server would go back in its own log. |
-| A server announces only its own rest, by a mark that it writes before each line | That is exact, but covers only a server that follows itself, and needs the mark's boot, the ladder's lead-in and a read during the failover. Untried. |
 | Rewind leaves them out | It needs the same knowledge, and viewers would lose seconds that the archive has. |
 | At most 16 segments wait for their line | A slow disk or a silent partner would then hold up the storing. |
 | The successor numbers that rest again | A mistake would be harmless, since viewers drop repeats. It needs the stored media in the reserve, and changes every splice. Untried, and the most promising. |

@@ -1,6 +1,7 @@
 #include "origin/run_origin.h"
 
 #include "host/event_log.h"
+#include "origin/announcements.h"
 #include "origin/archive/evidence.h"
 #include "origin/archive/kept/input_log.h"
 #include "origin/archive/old_formats.h"
@@ -53,6 +54,7 @@ class OriginHost {
                .puts_off_stop = [this] { return finishes_end(); }}),
         recorder_(options, config, publisher_, std::move(archive), std::move(mark)) {
     if (const auto last = chunk_mark_.read(wall_clock()); last && !driver_) origin().resume_chunks(*last);
+    if (driver_ && !options.events.empty()) announcements_.emplace(events, options.data, config.rung_names);
   }
 
   Result<> run() {
@@ -99,7 +101,10 @@ class OriginHost {
     follow_ledger(now);
     input_.advance(now, origin().next_number_at() == kNever);
     driver_ ? tend_partnership(now) : advance(now);
-    while (auto segment = publisher_.poll_numbered(now)) recorder_.store(std::move(*segment));
+    while (auto segment = publisher_.poll_numbered(now)) {
+      if (announcements_) announcements_->note_numbered(segment->id, origin().announcer().term());
+      recorder_.store(std::move(*segment));
+    }
     const bool all_published = ingest_.ended() && publisher_.is_drained(now);
     if (!loop_.stopping() && !is_dismissed_ && (all_published || (!outcome_ && !origin().ready()))) end();
   }
@@ -197,6 +202,7 @@ class OriginHost {
   // Each line must be out before its segment's first push.
   void log_published() {
     while (const auto published = publisher_.poll_published()) {
+      if (announcements_) announcements_->note_published(published->segment);
       events_.set_ladder(publisher_.ladder());
       events_.published(published->segment, published->sha256, published->versions);
       if (!driver_) chunk_mark_.note(published->segment);
@@ -352,6 +358,7 @@ class OriginHost {
   Loop loop_;
   Recorder recorder_;
   ChunkMarkFile chunk_mark_{options_.data};
+  std::optional<Announcements> announcements_;
   SecondTicker ticker_;
 
   const Instant started_ = host_now();
@@ -376,6 +383,7 @@ Result<> run_origin(const OriginOptions& options, OriginConfig config) {
   if (!witness.was_read()) return witness.was_read();
   const bool is_no_copy = is_original(options.data);
   adopt_input_log(options.data);
+  if (!is_no_copy) Announcements::forget(options.data);
   auto archive = Archive::open(options.data, disk, options.retention, witness.found().number);
   if (!archive) return fail("{}", archive.error());
   auto socket = UdpSocket::bind(options.listen);

@@ -7,13 +7,16 @@ namespace {
 
 constexpr const char* kFile = "booted";
 
-std::string boot_id() {
-  std::string id;
-  std::ifstream{"/proc/sys/kernel/random/boot_id"} >> id;
-  return id;
-}
-
 }  // namespace
+
+const std::string& boot_id() {
+  static const std::string kId = [] {
+    std::string id;
+    std::ifstream{"/proc/sys/kernel/random/boot_id"} >> id;
+    return id;
+  }();
+  return kId;
+}
 
 Duration read_clock_leap(const Path& folder, EventTime booted) {
   std::string id;

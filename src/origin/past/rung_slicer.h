@@ -21,6 +21,9 @@ class RungSlicer {
              std::vector<Segment> segments);
 
   [[nodiscard]] const Ladder& ladder() const { return splitter_.ladder(); }
+  [[nodiscard]] std::span<const LadderSplitter::Split> splits() const {
+    return std::span{splits_}.subspan(lead_in_);
+  }
   // The versions that are not empty. A player can begin with each keyframe. If that rung has no video there,
   // or its video begins without a keyframe, the next lower one that plays stands in, or else the next higher.
   [[nodiscard]] std::vector<Segment> versions_of(std::string_view rung) const;
