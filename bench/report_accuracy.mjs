@@ -2,7 +2,7 @@
 //
 // Real clients and Chromiums watch through three edges. A fifth share a line that becomes too narrow, and a tenth have no UDP.
 // The encoder breaks off for 10 s, and an edge is killed. The event's report must agree within 5% with what the clients
-// logged and the pages drew, as timed from outside.
+// logged and the pages showed, as timed from outside.
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { constants, openSync } from "node:fs";
@@ -16,7 +16,8 @@ import { isolate } from "../tests/product/internet.mjs";
 import { Rehearsal } from "../tests/product/rehearsal.mjs";
 
 const { CLIENTS = 200, PAGES = 3 } = process.env;
-const STALL_MS = 500;
+// A client says that it stalls if a frame is 250 ms late, and a page if its picture stands for 1.1 s.
+const STALL_MS = { client: 290, page: 1100 };
 const sum = (list, read) => list.reduce((all, each) => all + read(each), 0);
 isolate();
 
@@ -38,20 +39,24 @@ function recordClient(show, name) {
 async function openPage(show, browser) {
   const page = await browser.newPage({ userAgent: "Mozilla/5.0 (SMART-TV)" });
   await page.addInitScript(() => {
-    const draw = CanvasRenderingContext2D.prototype.drawImage;
     window.record = { clicked: performance.timeOrigin, pictures: [] };
-    CanvasRenderingContext2D.prototype.drawImage = function (...args) {
-      window.record.pictures.push(Date.now());
-      return draw.apply(this, args);
-    };
+    // On plain HTTP a page has no WebCodecs, and plays in a video element.
+    const watched = new WeakSet();
+    setInterval(() => {
+      const video = document.querySelector("video");
+      if (!video || watched.has(video)) return;
+      const note = () => window.record.pictures.push(Date.now()) && video.requestVideoFrameCallback(note);
+      video.requestVideoFrameCallback(note);
+      watched.add(video);
+    }, 20);
   });
   await page.goto(show.page);
   return page;
 }
 
-function figuresOf(records, end) {
+function figuresOf(records, end, stallMs) {
   const started = records.filter(({ pictures }) => pictures.length > 0);
-  const stallsOf = ({ pictures }) => pictures.map((from, i) => ({ from, ms: (pictures[i + 1] ?? end) - from })).filter(({ ms }) => ms > STALL_MS);
+  const stallsOf = ({ pictures }) => pictures.map((from, i) => ({ from, ms: (pictures[i + 1] ?? end) - from })).filter(({ ms }) => ms > stallMs);
   const badMinutesOf = (record) => new Set(stallsOf(record).map(({ from }) => Math.floor((from - record.pictures[0]) / 60_000))).size;
   const stalled_s = sum(started.flatMap(stallsOf), ({ ms }) => ms) / 1000;
   const played_s = sum(started, ({ pictures }) => end - pictures[0]) / 1000 - stalled_s;
@@ -105,7 +110,7 @@ await Show.of(async (show) => {
   await sleep(4000);
   const report = await event.api.get("events/1/report");
   const device = (name) => report.devices.find((each) => each.name === name);
-  const misses = [...compare("clients", figuresOf(records, end), device("computer")), ...compare("pages", figuresOf(drawn, end), device("tv"))];
+  const misses = [...compare("clients", figuresOf(records, end, STALL_MS.client), device("computer")), ...compare("pages", figuresOf(drawn, end, STALL_MS.page), device("tv"))];
   console.log(report.edges.map(({ name, peak_viewers, on_time }) => `${name ?? "origin"}: ${peak_viewers} at most, on time ${on_time}`).join("; "));
   assert.deepEqual(misses, []);
 });

@@ -30,6 +30,8 @@ const MOST_SILENCES = 3; // Of one site, in a row. The page's own line may be fu
 /** @returns {Counts} */
 const noCounts = () => ({ played_ms: 0, stalled_ms: 0, stalls: 0, played_kb: 0, server_kb: 0, peer_kb: 0 });
 
+const timeIn = (/** @type {Counts} */ counts) => Math.floor(counts.played_ms + counts.stalled_ms);
+
 function deviceKind() {
   const agent = navigator.userAgent;
   if (/TV|Tizen|Web0S|AFT[A-Z]|CrKey|Roku/.test(agent)) return "tv";
@@ -112,6 +114,7 @@ export class Report {
   #serial = 1; // It rises with each answer, and the counts then begin anew.
   #answered = noCounts();
   #hasToldStart = false;
+  #stalledUntilMs = 0; // The time played and stalled, as of the last answered report with a stall.
   /** @type {string | undefined} The one that was last asked, which may count the page though no answer has come. */
   #site;
   /** @type {State} */
@@ -175,6 +178,7 @@ export class Report {
     if (!periodMs) return this.#noteFailure(site, sites);
     this.#failedAt.delete(site);
     if (/^https?:\/\//.test(told.site)) this.#referral = { by: site, shard, site: String(told.site) };
+    if (counts.stalled_ms > this.#answered.stalled_ms) this.#stalledUntilMs = timeIn(counts);
     this.#periodMs = Math.min(Math.max(periodMs, PERIOD_MS.least), PERIOD_MS.most) * (0.9 + 0.2 * Math.random());
     [this.#silences, this.#toldState, this.#answered, this.#sentAt, this.#notBefore, this.isHeard] = [0, state, counts, now, 0, true];
     this.#hasToldStart = hasStart;
@@ -200,7 +204,7 @@ export class Report {
     const { rung = "", delayMs = 0, inMesh = false, meshed } = this.meter.sight ?? {};
     const rises = COUNTS.map((name) => `${name}=${Math.max(Math.floor(counts[name]) - Math.floor(this.#answered[name]), 0)}`).join("&");
     const ticket = encodeURIComponent(this.#link.options.get("ticket") ?? "");
-    const query = `id=${this.#id}&serial=${this.#serial}&state=${state}&device=${deviceKind()}&rung=${rung}&mesh=${Number(inMesh)}&shard=${encodeURIComponent(meshed?.shard ?? "")}&delay_ms=${Math.max(Math.round(delayMs) || 0, 0)}&start_ms=${start}&${rises}&ticket=${ticket}`;
+    const query = `id=${this.#id}&serial=${this.#serial}&state=${state}&device=${deviceKind()}&rung=${rung}&mesh=${Number(inMesh)}&shard=${encodeURIComponent(meshed?.shard ?? "")}&delay_ms=${Math.max(Math.round(delayMs) || 0, 0)}&start_ms=${start}&${rises}&before_ms=${timeIn(this.#answered)}&clean_ms=${Math.max(timeIn(this.#answered) - this.#stalledUntilMs, 0)}&ticket=${ticket}`;
     return fetch(`${site}${this.#link.id}/report?${query}`, { method: "POST", keepalive: state === "gone", signal: AbortSignal.timeout?.(ANSWER_MS) }).catch(() => null);
   }
 }

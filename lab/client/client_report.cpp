@@ -58,6 +58,8 @@ void ClientReport::send(Instant now, const Sight& sight) {
       sight.rung, sight.in_mesh, std::max<std::int64_t>(meter_.delay() / 1ms, 0),
       rise(&Viewing::played) / 1ms, rise(&Viewing::stalled) / 1ms, rise(&Viewing::stalls),
       rise(&Viewing::played_kb), rise(&Viewing::server_kb), rise(&Viewing::peer_kb));
+  const Duration before = answered_.played + answered_.stalled;
+  query += fmt::format("&before_ms={}&clean_ms={}", before / 1ms, (before - stalled_until_) / 1ms);
   if (meter_.start() && !has_told_start_) query += fmt::format("&start_ms={}", *meter_.start() / 1ms);
   asked_ = {https_.get(now, site, target(told_state_) + query), all, meter_.start().has_value()};
   if (const auto kept = std::exchange(kept_, {}); kept && kept != asked_->request) https_.close(*kept);
@@ -79,6 +81,8 @@ void ClientReport::read_answer(Instant now) {
   }
   https_.keep(*(kept_ = asked.request));
   period_ = body.value("period_ms", 4000) * 1ms;
+  if (asked.viewing.stalled > answered_.stalled)
+    stalled_until_ = asked.viewing.played + asked.viewing.stalled;
   answered_ = asked.viewing;
   if (site_ == failed_) failed_.reset();
   has_told_start_ = asked.has_start;

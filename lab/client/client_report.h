@@ -55,6 +55,7 @@ class ClientReport {
   std::uint32_t id_;
   int serial_ = 1;
   Viewing answered_;
+  Duration stalled_until_{};  // Its time played and stalled, as of the last answered report with a stall.
   bool has_told_start_ = false;
   std::string_view told_state_;
   std::optional<Asked> asked_;

@@ -55,7 +55,7 @@ const playThroughFaults = (webCodecs) =>
     await untilLive(page, DELAY_MS);
 
     const room = await openPage(show, show.control);
-    await until("the control room has figures", async () => /^\d+ ms$/.test(await room.textContent("#age")));
+    await until("the control room has figures", async () => /^[\d.]+ [kM]bit\/s$/.test(await room.textContent("#bitrate")));
     assert.equal(await room.locator(".chart canvas").count(), 4);
     await until("its preview moves", async () => (await pictureAge(room)) !== null && (await room.isHidden("#no-preview")));
     room.on("dialog", (dialog) => dialog.accept());

@@ -99,6 +99,25 @@ TEST_F(Reports, OneWhoseAnswerWasLostIsNotCountedTwice) {
   EXPECT_EQ(usage().starts, 1);
 }
 
+TEST_F(Reports, OneThatComesFromAnotherServerGoesOnWithItsMinute) {
+  tell(1, 1, kStalls + "&before_ms=80000&clean_ms=5000");
+  EXPECT_EQ(usage().bad_minutes, 0);
+  tell(2, 2, kStalls + "&before_ms=80000&clean_ms=30000");
+  EXPECT_EQ(usage().bad_minutes, 1);
+  EXPECT_EQ(usage().minutes, 0);
+}
+
+TEST_F(Reports, APageInTheMeshOfAnEdgeIsSentThere) {
+  site_.set_edges({{Address::v4(0xc0000207, 7800), 2, "https://paris.example.org/"}});
+  const auto names_it = [&](const std::string& shard) {
+    return site_.respond(now_, {}, {.query = "id=1&device=tv&state=away&shard=" + shard})
+               .body.find("paris") != std::string::npos;
+  };
+  EXPECT_TRUE(names_it("192.0.2.7%3A7801"));
+  EXPECT_FALSE(names_it("192.0.2.7%3A7802"));
+  EXPECT_FALSE(names_it("nonsense"));
+}
+
 TEST_F(Reports, ABreakOfTheVideoIsInTheTotalsAndLeavesNoTroubleBehind) {
   tell(1, 1, kPlays);
   wait(10s, false);

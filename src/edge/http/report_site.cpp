@@ -31,6 +31,8 @@ struct Told {
   std::uint64_t id = 0;
   std::uint64_t serial = 0;
   bool is_gone = false;
+  Duration before{};  // The time that it has told of in answered reports,
+  Duration clean{};   // and the last of that without a stall.
   ViewerReport report;
 };
 
@@ -70,7 +72,9 @@ Result<Told> read_report(std::string_view query, const Ladder& ladder) {
   const std::size_t state = options.choice("state", kStates);
   Told told{.id = static_cast<std::uint64_t>(options.number("id", INT64_MAX)),
             .serial = static_cast<std::uint64_t>(options.number("serial")),
-            .is_gone = kStates[state] == "gone"};
+            .is_gone = kStates[state] == "gone",
+            .before = options.number("before_ms", INT64_MAX / 1000) * 1ms,
+            .clean = options.number("clean_ms", INT64_MAX / 1000) * 1ms};
   told.report = {.state = told.is_gone ? ViewerReport::State::kAway : static_cast<ViewerReport::State>(state),
                  .device = static_cast<Device>(options.choice("device", std::span{kDeviceNames}.first(3))),
                  .rung = find_rung(ladder, options.text("rung")).value_or(kWholeStream),
@@ -108,6 +112,11 @@ http::Response ReportSite::respond(Instant now, EventTime wall_clock, const http
   if (told->serial < page.serial) return refusal(409, "a later report has come");
   // Until a page has an answer, it tells the same counts again, with what has been added.
   if (std::exchange(page.serial, told->serial) != told->serial) page.account.booked = {};
+  // One that comes from another server is in the middle of a minute, which is counted there.
+  if (!page.account.standing && told->before > 0s) {
+    page.account.left_of_minute = 1min - told->before % 1min;
+    page.account.minute_is_bad = told->clean < told->before % 1min;
+  }
   told->report.on_time = on_time_of(now, page, told->report.viewing);
   Tally::Site& votes = sites_.at(page.site).votes;
   tally_.hear(now, votes, page.account, told->report);

@@ -180,7 +180,12 @@ void Roster::tally(Instant now, Entry& entry, const Request& request) {
   const bool has_started = request.start > 0s;
   // What came before was another tracker's to count.
   if (!entry.account.standing)
-    entry.account = {.booked = request.viewing, .booked_until = now - 1s, .has_started = has_started};
+    entry.account = {.booked = request.viewing,
+                     .booked_until = now - 1s,
+                     .has_started = has_started,
+                     .left_of_minute = has_started
+                                           ? 1min - (request.viewing.played + request.viewing.stalled) % 1min
+                                           : Duration{}};
   const bool plays = told.receiving && !told.waiting && !told.shed;
   tally_.hear(now, entry.site->votes, entry.account,
               {.state = plays         ? kPlaying
