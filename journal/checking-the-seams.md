@@ -20,3 +20,6 @@ In the false alarms every frame was there once and in order. In the one that was
 
 But 53 of the 180 exports fail although every byte is right, because the cut of the first audio track is unproved. All but one have a muxer that gathers several frames in a PES packet. That resembles the false alarm
 that was seen once after an early crash of the input. It is older than this check, and stays open.
+
+In the eight cases that were printed, one take has no PES packet of the new connection before the seam, so the cut finds no run of audio that both share. The bytes are right all the same, presumably through the patcher.
+The general cure would be to let the result prove such a cut: it is right if the result has, unbroken, all the frames of a take that spans the seam. That was not built.

@@ -2,6 +2,7 @@
 
 #include "tests/join/servers.h"
 #include "tests/join/studio.h"
+#include "tests/support/known_issue.h"
 
 namespace mixcast::testing {
 namespace {
@@ -67,6 +68,7 @@ TEST(Order, ANewAudioTrackHasEachFrameOnce) {
   };
   const std::array inputs{input(kPrompt), input("")};
   const auto sent = essence_of(bytes_of(inputs[0]), false);
+  int false_alarms = 0;
   for (int pair = 0; pair < 4; ++pair) {
     for (const int begins : {0, 190, 200}) {
       for (int dies = 201; dies < 216; ++dies) {
@@ -76,9 +78,12 @@ TEST(Order, ANewAudioTrackHasEachFrameOnce) {
         servers.act({inputs[pair % 2].begin() + begins, inputs[pair % 2].end()});
         const Servers::Export result = servers.exported();
         EXPECT_EQ(differences(essence_of(result.stream, false), sent), "");
+        false_alarms += result.fails ? 1 : 0;
       }
     }
   }
+  EXPECT_LE(false_alarms, 60);
+  known_issue([&] { EXPECT_EQ(false_alarms, 0); });
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include "origin/past/site_export.h"
 #include "tests/recording/encoders.h"
+#include "tests/support/known_issue.h"
 
 namespace mixcast::testing::encoders {
 namespace {
@@ -89,6 +90,16 @@ TEST(OddEncoders, AFileDecodesPastALossAndCopiesTheOtherKeyframeIntervals) {
     EXPECT_TRUE(std::ranges::equal(ByteView{got}.first(25 * kPicture), ByteView{sent}.first(25 * kPicture)));
     EXPECT_TRUE(std::ranges::equal(ByteView{got}.last(25 * kPicture), ByteView{sent}.last(25 * kPicture)));
   }
+}
+
+TEST(OddEncoders, AWholeFileOfOpenGopsIsCopiedButCannotBeSoughtIn) {
+  const Bytes whole = encoder({48}, {"eng"}, "-x264opts open-gop=1:b-adapt=0:bframes=3:keyint=24");
+  const Scratch scratch;
+  ASSERT_EQ(export_recording(event_of({whole}), scratch / "all.mp4"), Omissions{});
+  const Bytes file = contents(scratch / "all.mp4");
+  EXPECT_TRUE(decoded(file) == decoded(whole));
+  known_issue(
+      [&] { filter("ffmpeg -v quiet -xerror -err_detect explode -ss 1.5 -i /dev/stdin -f null -", file); });
 }
 
 TEST(OddEncoders, EachChunkOfASiteOfOpenGopsDecodesByItself) {

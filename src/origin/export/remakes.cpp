@@ -24,9 +24,8 @@ bool RemakePlanner::goes_on(std::size_t one, std::size_t next) const {
   return group(next).previous == one && group(next).part == group(one).part;
 }
 
-std::vector<RemakePlanner::Interval> RemakePlanner::intervals_of(const RungCourse& course) const {
-  std::map<std::int64_t, const PictureGroup*> own;  // By its last picture.
-  for (const std::size_t index : reel_.chosen()) own[group(index).times.back()] = &group(index);
+std::vector<RemakePlanner::Interval> RemakePlanner::intervals_of(const RungCourse& course,
+                                                                 const ByEnd& own) const {
   std::vector<Interval> intervals;
   for (std::size_t index = 0; index < lineups_.roles.size(); ++index) {
     const Lineups::Role& role = lineups_.roles[index];
@@ -48,19 +47,23 @@ std::vector<RemakePlanner::Interval> RemakePlanner::intervals_of(const RungCours
     intervals.back().is_short |= source.has_seam || (is_open && group(*source.previous).has_seam);
     if (is_open && source.has_seam && intervals.size() > 1) intervals.end()[-2].is_short = true;
   }
+  return intervals;
+}
+
+void RemakePlanner::count_pictures(std::span<Interval> intervals, const ByEnd& own) const {
+  const auto leading = [&](const Interval& each) {
+    return static_cast<std::int64_t>(group(each.groups[0]).leading);
+  };
   for (auto interval = intervals.begin(); interval != intervals.end(); ++interval) {
-    std::int64_t lacking = 0;
+    std::int64_t lacking = -leading(*interval);
     for (const std::size_t index : interval->groups) lacking += group(index).stamped;
-    lacking -=
-        std::ssize(std::span{group(interval->groups[0]).times}.first(group(interval->groups[0]).leading));
     if (interval + 1 != intervals.end() && interval[1].from == interval->until)
-      lacking += static_cast<std::int64_t>(group(interval[1].groups[0]).leading);
+      lacking += leading(interval[1]);
     const auto first = own.lower_bound(interval->from);
     for (const auto& [last, each] : std::ranges::subrange(first, own.lower_bound(interval->until)))
       lacking -= std::ssize(each->times);
     interval->is_short |= lacking > 0 || first == own.end() || !first->second->has_keyframe;
   }
-  return intervals;
 }
 
 // 0 if nothing tells.
@@ -84,7 +87,10 @@ std::string RemakePlanner::rung_encoder() const {
 }
 
 std::vector<Remake> RemakePlanner::of_transcoded_rung(const RungCourse& course) {
-  const std::vector<Interval> intervals = intervals_of(course);
+  ByEnd own;
+  for (const std::size_t index : reel_.chosen()) own[group(index).times.back()] = &group(index);
+  std::vector<Interval> intervals = intervals_of(course, own);
+  count_pictures(intervals, own);
   std::vector<Remake> remakes;
   if (std::ranges::none_of(intervals, &Interval::is_short)) return remakes;
   const std::string reshaped = reshaping();
@@ -125,10 +131,10 @@ std::string RemakePlanner::reshaping() {
   std::size_t most = 0;
   for (const std::size_t index : reel_.chosen()) {
     const Result<PictureShape> own = shape(index);
-    if (own && (pictures[own->pixel_ratio()] += group(index).times.size()) > most) {
-      most = pictures[own->pixel_ratio()];
-      usual_shape_ = *own;
-    }
+    if (!own) continue;
+    const std::size_t count = pictures[own->pixel_ratio()] += group(index).times.size();
+    if (count > most) usual_shape_ = *own;
+    most = std::max(most, count);
   }
   if (!usual_shape_) return "";
   return fmt::format(

@@ -41,12 +41,14 @@ class RemakePlanner {
     std::vector<std::size_t> groups;
     std::int64_t from = 0;
     std::int64_t until = 0;
-    bool is_short = false;
+    bool is_short = false;  // Or in doubt.
   };
+  using ByEnd = std::map<std::int64_t, const PictureGroup*>;  // By the time of its last picture.
 
   [[nodiscard]] const PictureGroup& group(std::size_t index) const { return survey_.groups()[index]; }
   [[nodiscard]] bool goes_on(std::size_t one, std::size_t next) const;
-  [[nodiscard]] std::vector<Interval> intervals_of(const RungCourse& course) const;
+  [[nodiscard]] std::vector<Interval> intervals_of(const RungCourse& course, const ByEnd& own) const;
+  void count_pictures(std::span<Interval> intervals, const ByEnd& own) const;
   [[nodiscard]] int height_of(const RungCourse& course, std::size_t source) const;
   [[nodiscard]] std::string rung_encoder() const;
   [[nodiscard]] Result<PictureShape> shape(std::size_t index);

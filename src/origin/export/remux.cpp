@@ -51,14 +51,14 @@ Result<> Remux::play(const Visitor& visit) const {
   std::vector<std::int64_t> written(tracks_.size());
   std::vector<std::size_t> remade(tracks_.size());
   // Those that are next in that track, and are decoded by then.
-  const auto visit_remade = [&](std::size_t index, std::int64_t time) -> Result<> {
+  const auto visit_remade = [&](std::size_t index, std::int64_t time) {
+    Result<> visited;
     for (const Remade::Frame& frame : std::span{tracks_[index].remade}.subspan(remade[index])) {
-      if (frame.place != written[index] || frame.dts > time) break;
+      if (!visited || frame.place != written[index] || frame.dts > time) break;
       ++remade[index], ++written[index];
-      if (auto visited = remade_.read(frame, index, tracks_[index].stream).and_then(visit); !visited)
-        return visited;
+      visited = remade_.read(frame, index, tracks_[index].stream).and_then(visit);
     }
-    return {};
+    return visited;
   };
   const auto visit_all_remade = [&](std::int64_t time) {
     Result<> visited;
@@ -71,9 +71,11 @@ Result<> Remux::play(const Visitor& visit) const {
     const auto [first, end] =
         unit.group ? tracks_of_group_.equal_range(*unit.group) : tracks_of_surveyed_.equal_range(unit.track);
     for (const auto& [from, track] : std::ranges::subrange(first, end)) {
-      if (visited) visited = visit_remade(track, INT64_MAX);
-      ++written[unit.track = track];
-      if (visited) visited = visit(unit);
+      unit.track = track;
+      visited = visited.and_then([&] { return visit_remade(unit.track, INT64_MAX); }).and_then([&] {
+        return visit(unit);
+      });
+      ++written[track];
     }
     return visited;
   };
@@ -262,22 +264,23 @@ std::size_t Remux::choose_copy(std::size_t original) {
   return chosen;
 }
 
+void Remux::add_sound(std::size_t surveyed, const Order& order) {
+  const Splitter::Track& sound = survey_.tracks()[surveyed];
+  if (sound.units == 0) return;
+  const auto changes_codec = [](const Track& each) { return each.is_video() && each.codec_change; };
+  const bool is_refused = !order.follows_codecs && std::ranges::any_of(tracks_, changes_codec);
+  const auto why = order.why_sound_is_remade && !is_refused ? order.why_sound_is_remade(sound) : std::nullopt;
+  Track& added = tracks_.emplace_back(Track{sound, "", sound.units});
+  if (why) remake_sound(surveyed, *why, added);
+  if (added.remade.empty()) tracks_of_surveyed_.emplace(surveyed, tracks_.size() - 1);
+}
+
 void Remux::choose_sound_and_data(const Lineups& lineups, const Order& order) {
-  const bool is_refused = !order.follows_codecs && std::ranges::any_of(tracks_, [](const Track& video) {
-    return video.codec_change.has_value();
-  });
-  const bool may_remake = order.why_sound_is_remade && !is_refused;
   for (std::size_t index = 0; index < survey_.tracks().size(); ++index) {
     const Track track{survey_.tracks()[index], "", survey_.tracks()[index].units};
     if (track.original || (!track.of_main_program && !lineups.has_ladder())) continue;
     if (track.is_audio()) {
-      const std::size_t chosen = lineups.has_ladder() ? choose_copy(index) : index;
-      const Splitter::Track& sound = survey_.tracks()[chosen];
-      if (sound.units == 0) continue;
-      Track& added = tracks_.emplace_back(Track{sound, "", sound.units});
-      if (const auto why = may_remake ? order.why_sound_is_remade(sound) : std::nullopt)
-        remake_sound(chosen, *why, added);
-      if (added.remade.empty()) tracks_of_surveyed_.emplace(chosen, tracks_.size() - 1);
+      add_sound(lineups.has_ladder() ? choose_copy(index) : index, order);
     } else if (order.keeps_data) {
       tracks_of_surveyed_.emplace(index, tracks_.size());
       tracks_.push_back(track);

@@ -63,6 +63,7 @@ class Remux {
   void remake(const Result<std::vector<Remake>>& remakes, const std::string& what, Reel& reel, Track& track);
   void remake_sound(std::size_t surveyed, const std::string& why, Track& track);
   void add_video(Reel& reel, Track track, const Lineups& lineups, const Order& order, bool with_opening);
+  void add_sound(std::size_t surveyed, const Order& order);
   void name_lacks(const Reel& reel, const std::string& rung, bool may_be_holes);
   void name_other_videos(const Lineups& lineups);
 
