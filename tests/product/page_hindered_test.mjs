@@ -4,6 +4,7 @@ import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { createServer, get } from "node:http";
 import { test } from "node:test";
+import { gzipSync } from "node:zlib";
 
 import { hasWasm, launchChromium, says } from "./browser.mjs";
 import { Show, sleep, until } from "./harness.mjs";
@@ -17,6 +18,12 @@ async function serve(show, respond) {
   show.atEnd(() => server.close().closeAllConnections());
   return `http://${server.address().address}:${server.address().port}/`;
 }
+
+test("the page's script comes within two round trips of slow start, and its rules within the third", { skip: !hasWasm }, () => {
+  const html = readFileSync(`${process.env.MIXCAST_BUILD}/watch-page/index.html`);
+  const [script, whole] = [html.subarray(0, html.indexOf('<script id="rules"')), html].map((part) => gzipSync(part, { level: 9 }).length);
+  assert.ok(script < 3 * 14_500 && whole < 7 * 14_500, `${script} and ${whole} bytes`);
+});
 
 for (const [name, bytes] of [["its HTML has come", Infinity], ["the first packets of its HTML", FIRST_FLIGHT_BYTES]]) {
   story(`a page that is cut off after ${name} says within 4 s that it keeps trying`, async (show) => {
