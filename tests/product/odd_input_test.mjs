@@ -10,7 +10,7 @@ import { test } from "node:test";
 import { MIXCAST, Show, until } from "./harness.mjs";
 
 const INGEST = `${MIXCAST}-ingest`;
-const ownsNetwork = Object.values(networkInterfaces()).flat().some(({ address }) => address === "192.0.2.2");
+const ownsNetwork = networkInterfaces().lan?.[0].address === "192.0.2.2"; // As tests/product/run makes it.
 
 test("a packet that a silence splits between two datagrams is kept, and junk is counted", () =>
   Show.of(async (show) => {
