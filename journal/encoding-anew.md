@@ -70,6 +70,9 @@ Sound had its own way to be encoded, inside the muxing command of a file, with a
 | Excerpt of open GOPs (Chromium) | 0 of 152 decoded | 150 of 150; the two leading pictures need an earlier GOP |
 | Site with AC-3 (Chromium) | did not start | 8.0 of 8 s, with sound |
 
+On real servers with `--transcode`, one run each: two pictures a second; a crash of the input process; a crash and a stop of the server; a UDP encoder's restart; a gap of 1.4 s; and a failover by RTMP and by SRT.
+Each time the rung exported with exit 0, had the pictures of the source's MP4, and had no flaw that the source lacked. After the gap, FFmpeg decoded 317 of the 319 pictures that had come.
+
 `recording.TranscodedRung.*` and `recording.OddEncoders.*` decode each result strictly and compare each picture with what was sent. `product.exports_play` uses Chromium.
 
 ## Costs
