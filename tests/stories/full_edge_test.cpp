@@ -53,7 +53,7 @@ TEST(FullEdge, ThoseWhoWatchKeepTheirPlacesInACrowd) {
 
 TEST(KnownIssue, AFullEdgeLetsNoViewerSkipInACrowd) {
   bool skips = false;
-  for (std::uint64_t seed = 132; !skips && seed < 280; ++seed) skips = crowd_displaces_a_viewer(seed);
+  for (std::uint64_t seed = 19; !skips && seed < 167; ++seed) skips = crowd_displaces_a_viewer(seed);
   known_issue([&] { EXPECT_FALSE(skips); });
 }
 
