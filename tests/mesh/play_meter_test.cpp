@@ -29,5 +29,18 @@ TEST(PlayMeter, ThePictureStallsForALateSegmentAndFromASkipToTheNextKeyframe) {
   EXPECT_EQ(seen.stalls, 3);
 }
 
+TEST(PlayMeter, SteadyBurstsStallOnce) {
+  Instant now{1h};
+  EventTime born;
+  PlayMeter meter{now};
+  meter.note(now, Played{.segment = {.keyframe = true}});
+  for (int burst = 0; burst < 20; ++burst) {
+    now += 500ms;
+    for (int frame = 0; frame < 5; ++frame) meter.note(now, Played{.segment = {.born = born += 100ms}});
+  }
+  EXPECT_EQ(meter.viewing(now, {}).stalls, 1);
+  EXPECT_EQ(meter.viewing(now, {}).played, 9900ms);
+}
+
 }  // namespace
 }  // namespace mixcast

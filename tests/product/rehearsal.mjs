@@ -10,13 +10,13 @@ const metricsIn = (text) => Object.fromEntries([...text.matchAll(/^mixcast_(\S+)
 export class Rehearsal {
   edges = [];
 
-  static async open(show, ...flags) {
+  static async open(show, fps = 25) {
     const own = Object.assign(new Rehearsal(), { show, internet: new Internet(show, { roundTripMs: 10, loss: 0 }) });
-    const source = "-f lavfi -i testsrc2=320x180:r=25 -f lavfi -i sine -t 20";
-    await succeeds(show.ffmpeg(`${source} -c:v libx264 -preset ultrafast -tune zerolatency -g 25 -b:v 200k -maxrate 200k -bufsize 66k -c:a aac -b:a 32k clip.ts`));
+    const source = `-f lavfi -i testsrc2=320x180:r=${fps} -f lavfi -i sine=r=${fps < 25 ? 8000 : 44100} -t 20`;
+    await succeeds(show.ffmpeg(`${source} -c:v libx264 -preset ultrafast -tune zerolatency -g ${fps} -b:v 200k -maxrate 200k -bufsize 66k -c:a aac -b:a 32k clip.ts`));
     await succeeds(show.run("openssl", "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=edge -keyout key.pem -out cert.pem".split(" ")));
     [show.origin, show.atEventEnd] = [Internet.OWN_IP, []];
-    own.start = () => show.broadcast("--input", `udp://${show.origin}:5000`, "--public", show.origin, "--upload-kbps", 20_000, "--no-port-mapping", "--metrics", `${show.origin}:9100`, ...flags);
+    own.start = () => show.broadcast("--input", `udp://${show.origin}:5000`, "--public", show.origin, "--upload-kbps", 20_000, "--no-port-mapping", "--metrics", `${show.origin}:9100`);
     own.origin = await own.start();
     own.api = new Api(show.control);
     own.send();
