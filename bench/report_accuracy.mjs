@@ -22,12 +22,13 @@ isolate();
 
 // A client logs its `stats` once a second, from a second after its start.
 function recordClient(show, name) {
-  const [path, record] = [join(show.folder, name), { pictures: [], bytes: 0 }];
+  const [path, record] = [join(show.folder, name), { pictures: [], skips: [], bytes: 0 }];
   execFileSync("mkfifo", [path]);
   const input = new Socket({ fd: openSync(path, constants.O_RDWR | constants.O_NONBLOCK), writable: false });
   show.atEnd(() => input.destroy());
   createInterface(input).on("line", (line) => {
     if (line.startsWith('{"event":"stats"')) record.clicked ??= Date.now() - 1000;
+    if (line.startsWith('{"event":"skipped"')) record.skips.push(record.pictures.length - 1);
     if (!line.startsWith('{"event":"played"')) return;
     record.pictures.push(Date.now());
     record.bytes += JSON.parse(line).bytes;
@@ -55,7 +56,7 @@ async function openPage(show, browser) {
 
 function figuresOf(records, end) {
   const started = records.filter(({ pictures }) => pictures.length > 0);
-  const stallsOf = ({ pictures }) => pictures.map((from, i) => ({ from, ms: (pictures[i + 1] ?? end) - from })).filter(({ ms }) => ms > STALL_MS);
+  const stallsOf = ({ pictures, skips = [] }) => pictures.map((from, i) => ({ from, ms: (pictures[i + 1] ?? end) - from })).filter(({ ms }, i) => ms > STALL_MS || skips.includes(i));
   const badMinutesOf = (record) => new Set(stallsOf(record).map(({ from }) => Math.floor((from - record.pictures[0]) / 60_000))).size;
   const stalled_s = sum(started.flatMap(stallsOf), ({ ms }) => ms) / 1000;
   const played_s = sum(started, ({ pictures }) => end - pictures[0]) / 1000 - stalled_s;
