@@ -13,7 +13,7 @@ TEST(Bidder, AJoinerThatWasShedKeepsItsBidUntilItHasPlayed) {
   Neighborhood neighbors{crypto, {.max_links = 8}, kViewerSeats, {}};
   Store store;
   ViewerPolicy policy{false};
-  const Exchange exchange{crypto, neighbors, store, policy, {}, {}};
+  Exchange exchange{crypto, neighbors, store, policy, {}, {}};
   Bidder bidder{exchange, policy, random};
   const auto bid_when = [&](Admission::State state, bool playing = false) {
     bidder.tick({.playing = playing, .waited = 2 * tuning::kLongWait, .admission = state});
@@ -25,7 +25,10 @@ TEST(Bidder, AJoinerThatWasShedKeepsItsBidUntilItHasPlayed) {
   EXPECT_LT(bid_when(Admission::State::kWaiting), tuning::kPlayingBid);
   EXPECT_EQ(bid_when(Admission::State::kTrying), overdue);
   bid_when(Admission::State::kWatching, true);
-  EXPECT_LT(bid_when(Admission::State::kTrying), tuning::kPlayingBid);
+  EXPECT_EQ(bid_when(Admission::State::kTrying),
+            tuning::kPlayingBid);  // It displaces only those who give nothing.
+  exchange.limit_upload(Rate{});
+  EXPECT_LT(bid_when(Admission::State::kTrying), tuning::kPlayingBid - 1);
 }
 
 }  // namespace

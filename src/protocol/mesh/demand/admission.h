@@ -19,9 +19,9 @@ namespace mixcast {
 //
 // A waiting viewer takes only the lanes that it passes on to several others. The more a viewer gives, the
 // longer its patience and the sooner its turn, so givers are the last out and the first in. A viewer that is
-// trying displaces nobody who plays, unless it has never played itself. It needs free places in all lanes at
-// once in order to come in, but must lack a lane for seconds in order to go. That gap is the hysteresis which
-// keeps it from flapping.
+// trying displaces nobody who plays and shares, unless it has never played itself. It needs free places in
+// all lanes at once in order to come in, but must lack a lane for seconds in order to go. That gap is the
+// hysteresis which keeps it from flapping.
 class Admission {
  public:
   enum class State { kWatching, kWaiting, kTrying };

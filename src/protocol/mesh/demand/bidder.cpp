@@ -55,7 +55,11 @@ void Bidder::set_bids(const Situation& situation) {
     const double worth = policy_.at_home_in(lane) ? 10 * fan_out + std::min(bookable - fan_out, 20.0) : 0;
     const double use = std::max({worth, 10.0 * receivers_[lane], giving});
     // One that can pass nothing on bids less than a giver that no supplier believes yet.
-    const double bid = use >= 10 || giving > 0 ? seniority + use : std::max(seniority - 1, 0);
+    double bid = use >= 10 || giving > 0 ? seniority + use : std::max(seniority - 1, 0);
+    // Even one that was shed comes before those, if it shares. It displaces nobody else, so they cannot take
+    // turns.
+    if (situation.admission == Admission::State::kTrying && giving > 0)
+      bid = std::max<double>(bid, tuning::kPlayingBid);
     // One that is leaving makes way, so that its receivers can take its place before it goes.
     bids_[lane] = policy_.retired() ? 0 : static_cast<wire::Bid>(std::min<double>(bid, wire::kHighestBid));
   }

@@ -7,6 +7,14 @@ namespace {
 
 using wire::Standing;
 
+// An urgent order of any sharer passes this, and that of a viewer who shares nothing does not.
+constexpr int kMarginOfChoked = urgent_bid(tuning::kPlayingBid - 1) + 1 - tuning::kPlayingBid;
+
+bool is_choked(const Neighbor& holder, Instant clock) {
+  return holder.path.liveness().fresh() < holder.path.heard() &&
+         clock - holder.path.heard() < tuning::kIdleStatusPeriod;
+}
+
 Auction::Claim claim_of(const Neighbor& neighbor) {
   return {neighbor.offer.plays, std::popcount(neighbor.served_lanes), kLongAgo - neighbor.opened};
 }
@@ -105,7 +113,7 @@ void Auction::settle(Instant now) {
     taken_ = needed;
     if (new_host) hosts.push_back(place.neighbor);
     if (standing != Standing::kGranted) continue;
-    to_beat_ = place.score() + margin_over(place.order.bid);
+    to_beat_ = place.score() + (place.choked ? kMarginOfChoked : margin_over(place.order.bid));
     lowest_ = place.neighbor;
   }
   note_contest(now);
@@ -141,6 +149,8 @@ void Auction::drop_lapsed(Instant now) {
     place.order.bid = std::min(place.order.bid, credits_[*holder].highest(place.order.lane));
     place.claim = claim_of(*holder);
     const bool was_silent = std::exchange(place.silent, neighbors_.suspects(*holder, cadence_));
+    place.choked = place.silent && is_choked(*holder, neighbors_.clock().now());
+    if (place.choked) place.order.bid = std::min<wire::Bid>(place.order.bid, tuning::kPlayingBid);
     if (place.silent && !was_silent) reserved_until_ = now + tuning::kSuccession;
     if (place.silent) last_loss_ = now;
     const bool evicted =

@@ -56,13 +56,19 @@ class Auction {
     Instant since;    // Of its admission, or its eviction.
     double rank = 0;  // From 0 for the highest bidder to 1 for the lowest.
     bool silent = false;
+    // It is silent only in that all it sends is late, as when its fan sends a file. It can pass little on,
+    // but is alive, so it still comes before those who share nothing.
+    bool choked = false;
 
     // It is being handed over, and so takes no room.
     [[nodiscard]] bool ends() const { return order.until != wire::kNoEnd; }
     [[nodiscard]] bool stays_in(wire::Lane lane) const {
       return order.lane == lane && standing != wire::Standing::kEvicted;
     }
-    [[nodiscard]] int score() const { return silent ? -1000 : handicap.score(order.bid); }
+    [[nodiscard]] int score() const {
+      if (choked) return std::min(handicap.score(order.bid), tuning::kPlayingBid);
+      return silent ? -1000 : handicap.score(order.bid);
+    }
   };
 
   // A receiver that falls short of its `cadence` is probably gone, and is the first to make way.
