@@ -192,8 +192,9 @@ void Exchange::handle_status(Instant now, Instant arrived, const Neighbor& from,
   neighbors_.note_status_heard(arrived, from, status, offer);
   if (status.echo) {
     const Instant sent = arrived - wire::between(status.echo->sent, wire::stamp_of(arrived));
-    uplink_.estimator().handle_feedback(now, {from.id, *status.echo, sent, neighbors_.next_counter(from)},
-                                        neighbors_.size(), from.served_lanes != 0);
+    uplink_.estimator().handle_feedback(
+        now, {from.id, *status.echo, sent, neighbors_.next_counter(from), status.offer.full},
+        neighbors_.size(), from.served_lanes != 0);
   }
   for (const wire::StandingOrder& order : supplier_.handle_orders(
            now, from, audit_.credits()[from].believed(status.orders, supplier_.lanes_of(from))))

@@ -8,6 +8,10 @@ constexpr double kLossWindow = 256;  // Datagrams.
 // Beside TCP in a 20 ms buffer we lose 2 to 30%. An ordinary radio loses up to 2%.
 constexpr double kLightLoss = 0.01;
 constexpr double kHeavyLoss = 0.05;
+// A neighbor that has an order with us has then missed an echo. A gap counts as an absence if it lost a run,
+// and a third of all.
+constexpr Duration kEchoGap = tuning::kStatusPeriod * 3 / 2;
+constexpr int kRunOfLosses = 3;
 
 void average_in(double& loss, double lost, double datagrams) {
   loss += (lost - loss * datagrams) / (datagrams + kLossWindow);
@@ -53,6 +57,11 @@ QueueGauge::Sample QueueGauge::measure(Instant now, const Feedback& feedback) {
       static_cast<std::uint16_t>(feedback.counter - std::exchange(path.counter, feedback.counter));
   const int lost =
       static_cast<std::int8_t>(feedback.echo.lost - std::exchange(path.lost, feedback.echo.lost));
+  if (now - std::exchange(path.echoed, now) > kEchoGap) path.returned = now;
+  // It learns of those losses only from our next datagram, so they may come with its second echo.
+  const bool was_away = lost >= std::max(kRunOfLosses, datagrams / 3) && now - path.returned <= kEchoGap;
+  if (was_away || (feedback.full && lost > 0))
+    return {feedback.from, feedback.sent, excess, path.jitter, path.loss};
   average_in(path.loss, std::clamp(lost, 0, datagrams), datagrams);
   return {feedback.from, feedback.sent, excess, path.jitter, path.loss, datagrams, std::min(lost, datagrams)};
 }

@@ -12,7 +12,8 @@ namespace mixcast {
 // noise only adds. Our queue is what all paths have in common. So echoes are gathered in rounds, one from
 // each of several neighbors, and a round's reading is its second lowest delay above base (LEDBAT's queuing
 // delay). No single neighbor can raise that, nor hide a queue. Loss is pooled without the neighbor that lost
-// most.
+// most, and without what was lost to a neighbor while its downlink was full, or while it was silent itself: a
+// full buffer of ours stops no echoes, and several neighbors can be away at once.
 //
 // What noise is left grows with jitter, which is measured for each path as in RFC 3550. The threshold for a
 // queue adapts to it, as in WebRTC's GCC.
@@ -25,6 +26,7 @@ class QueueGauge {
     wire::Echo echo;
     Instant sent;               // Of the datagram that is echoed.
     std::uint16_t counter = 0;  // Of all that we have sent over this link.
+    bool full = false;          // The neighbor says that its own downlink is.
   };
 
   struct Reading {
@@ -58,6 +60,8 @@ class QueueGauge {
     double loss = 0;
     std::uint8_t lost = 0;
     std::uint16_t counter = 0;
+    Instant echoed = kLongAgo;
+    Instant returned = kLongAgo;  // From a gap in its echoes.
   };
 
   struct Sample {
