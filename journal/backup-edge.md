@@ -31,3 +31,21 @@ Simulated: the arena's audience and faults with its 720p rung alone, 400 viewers
 `product.edge_browser` failed 3 of 20 runs on three cores each: after its edge's death the page reached the new shard, but took only one to five lanes there.
 It had met the new edge's feeder in the origin's mesh, and a feeder's lanes bear no toll. Waiting until the new edge had room did not help (1 of 8 of those runs).
 A feeder now answers no browser, and the test passed 40 of 40, twelve of them under the sanitizers. A toll on all servers would cover native viewers too, but no message marks a server.
+
+## Leads to edges, and orphaned roots
+
+A root named its backup edge in leads, and a viewer that had moved still had a link to its old edge. Either way a server passed for a viewer, and its lanes bore no toll. Leads now name no edge, and `KnownEdges` remembers former ones.
+Parting with a former edge was the other option. It would cut the lanes that still hang on it, where a toll only moves them.
+
+When an edge dies, every offer in its shard is stale, since all go back to it. A root that forwards the lane now heeds only edges for half a second.
+
+Simulated: 120 of the arena's viewers and two edges, of which one dies in a crowd; six seeds each.
+
+| | Bad minutes | Servers' share | Runs that broke |
+| --- | --- | --- | --- |
+| Neither | 1.43% | 69.3% | 1 |
+| No leads to edges | 1.13% | 68.8% | 1 |
+| And orphans go to the backup | 0.67% | 69.4% | 1 |
+
+These differences may be noise. In so small a shard most bytes are the edge's anyway. With 60 native viewers at a delay of 1 s, nothing was missed with or without the orphans' rule, and the decode p99 fell from 350 to 323 ms (eight seeds).
+No story was found that fails without that rule, so it has no test. Remove it if it gains nothing once the arena plays higher rungs.

@@ -139,7 +139,7 @@ ViewerStats Viewer::take_stats() {
 
 void Viewer::handle_tracker_news(Instant now) {
   if (leave_at_ == kNever) steer(now);
-  host_.table->edge = trackers_.edge() ? std::optional{trackers_.edge()->id} : std::nullopt;
+  host_.table->edges.set_own(trackers_.edge() ? std::optional{trackers_.edge()->id} : std::nullopt);
   while (const auto news = trackers_.poll_news()) {
     if (const auto* candidates = std::get_if<Candidates>(&*news)) {
       for (const Contact& contact : candidates->contacts)

@@ -184,6 +184,16 @@ bool Lanes::movable(Instant now, wire::Lane lane) const {
   return mine.age(now) > mine.usual_age() || moved_until_ < now + wire::kLanes * kMovePeriod;
 }
 
+// Whether the lane came from an edge that has just fallen silent, and others hang on us. All offers in the
+// shard go back to that edge, and are stale until the break has reached their makers.
+bool Lanes::is_orphan(Instant now, wire::Lane lane) const {
+  const Subscription& mine = lanes_[lane];
+  const Neighbor* edge = neighbors_.edge();
+  return edge != nullptr && mine.current() && mine.current()->supplier == edge->id &&
+         mine.state() == State::kSilent && mine.in_state_for(now) < tuning::kStillLive &&
+         bidder_.receivers(lane) > 1;
+}
+
 Lanes::Needs Lanes::needs(Instant now) const {
   Needs needs;
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
@@ -196,6 +206,10 @@ std::optional<Duration> Lanes::offered_age(Instant now, const Neighbor& neighbor
                                            bool pressed) const {
   const auto& offer = neighbor.offer.lanes[lane];
   if (!offer.age) return std::nullopt;
+  // A backup that lends no more still takes a relay's order.
+  if (is_orphan(now, lane))
+    return neighbors_.is_edge(neighbor.peer) ? std::optional{*offer.age + neighbor.path.one_way()}
+                                             : std::nullopt;
   // The edge is always there, and is the last choice, unless it would make us a root.
   if (neighbors_.is_edge(neighbor.peer) && neighbor.offer.urgent_room > 0) {
     const bool root = lane == home() && bid(lane) >= tuning::kRelayBid && offer.affordable(bid(lane));

@@ -52,6 +52,7 @@ class Lanes {
   [[nodiscard]] Duration sharing_penalty(const Neighbor& neighbor) const;
   [[nodiscard]] Duration wait_for_window(const Neighbor& supplier, wire::Lane lane) const;
   [[nodiscard]] bool wants(wire::Lane lane) const;
+  [[nodiscard]] bool is_orphan(Instant now, wire::Lane lane) const;
   [[nodiscard]] bool movable(Instant now, wire::Lane lane) const;
   [[nodiscard]] Needs needs(Instant now) const;
   [[nodiscard]] std::optional<Duration> offered_age(Instant now, const Neighbor& neighbor, wire::Lane lane,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/mesh/neighbors/known_edges.h"
 #include "protocol/mesh/neighbors/neighbor.h"
 #include "protocol/mesh/neighbors/seats.h"
 
@@ -31,8 +32,7 @@ class LinkTable {
   std::vector<std::pair<Address, Bytes>> goodbyes;
   std::uint32_t epoch = 0;
   std::optional<PeerId> origin;
-  std::optional<PeerId> edge;
-  std::optional<PeerId> backup_edge;
+  KnownEdges edges;
   std::uint64_t malformed = 0;
 
   ReceiveClock clock;

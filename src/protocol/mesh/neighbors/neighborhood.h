@@ -101,13 +101,19 @@ class Neighborhood {
   // The origin may be slow or silent, but there is no other to turn to.
   void never_avoid(PeerId origin) { table_->origin = origin; }
   // Whether it is the relay of our shard, by the word of that shard's tracker.
-  [[nodiscard]] bool is_edge(PeerId peer) const { return peer == table_->edge || is_backup_edge(peer); }
-  // To a viewer at an edge, the origin is one too.
-  [[nodiscard]] bool is_backup_edge(PeerId peer) const {
-    return peer == table_->backup_edge || (table_->edge && peer == table_->origin);
+  [[nodiscard]] bool is_edge(PeerId peer) const {
+    return peer == table_->edges.own() || is_backup_edge(peer);
   }
-  [[nodiscard]] const Neighbor* edge() const { return table_->edge ? find(*table_->edge) : nullptr; }
-  void set_backup_edge(std::optional<PeerId> peer) { table_->backup_edge = peer; }
+  // An edge that it has left counts as one. To a viewer at an edge, so does the origin.
+  [[nodiscard]] bool is_backup_edge(PeerId peer) const {
+    const KnownEdges& edges = table_->edges;
+    return peer == edges.backup() || edges.is_former(peer) || (edges.own() && peer == table_->origin);
+  }
+  [[nodiscard]] const Neighbor* edge() const {
+    const auto& own = table_->edges.own();
+    return own ? find(*own) : nullptr;
+  }
+  void set_backup_edge(std::optional<PeerId> peer) { table_->edges.set_backup(peer); }
   // Neighbors that fell silent. If the fault was ours, they are the quickest way back.
   [[nodiscard]] std::vector<Contact> take_lost() { return std::exchange(lost_, {}); }
 

@@ -214,6 +214,8 @@ void Exchange::handle_wish(const Neighbor& from, const wire::Wish& wish) {
     const Neighbor* other = all[(first + i) % all.size()];
     if (config_.is_edge && (leads.size() == 2 * kLeads || i == kEdgeSearch)) break;
     if ((config_.is_edge && other->offer.room == 0) || !in_reach(*other)) continue;
+    // Whoever followed a lead to another edge would take it for a viewer, and pay no toll.
+    if (neighbors_.is_edge(other->peer)) continue;
     const auto& offer = other->offer.lanes[wish.lane];
     const auto& age = offer.age;
     const bool affordable = offer.affordable(wish.bid) || (wish.urgent && other->offer.urgent_room > 0);
