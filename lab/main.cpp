@@ -129,6 +129,8 @@ CLI::App& add_sweep(CLI::App& app, SweepOptions& options) {
       ->check(CLI::Range(std::int64_t{1}, std::int64_t{kMaxDelay / 1ms}));
   sweep.add_option("--jobs", options.jobs, "How many at once")->check(CLI::Range(1, 256));
   sweep.add_flag("--edges", options.edges, "Events with edges, most of them ladders");
+  sweep.add_flag("--no-bad-days", options.no_bad_days,
+                 "With --edges: no large crowds, lost regions and the like");
   return sweep;
 }
 
@@ -136,6 +138,7 @@ CLI::App& add_draw(CLI::App& app, SweepOptions& options) {
   CLI::App& draw = *app.add_subcommand("draw", "Prints the scenario that the sweep draws from a seed");
   draw.add_option("SEED", options.seed)->required();
   draw.add_flag("--edges", options.edges, "As `sweep --edges` draws it");
+  draw.add_flag("--no-bad-days", options.no_bad_days, "As `sweep --no-bad-days` draws it");
   return draw;
 }
 

@@ -34,11 +34,19 @@ void StallChecker::gave_sign(const Moment& now, Duration retry_after) {
 }
 
 void StallChecker::changed(const Moment& now, Change change) {
-  if (change == Change::kPaused) paused_at_ = now.at;
-  if (change == Change::kRecovered && paused_at_) {
-    last_sign_ += now.at - *paused_at_;
-    paused_at_.reset();
-  }
+  if (change == Change::kCutOff) cut_without_page_ = lacks_page_;
+  if (!paused_at_ && (change == Change::kPaused || cut_without_page_)) paused_at_ = now.at;
+  cut_off_ = change == Change::kCutOff;
+  if (change == Change::kRecovered && !cut_without_page_) resume(now);
+}
+
+void StallChecker::loaded(const Moment& now, PageLoad load) {
+  lacks_page_ = load == PageLoad::kRequested;
+  if ((!cut_off_ || !lacks_page_) && std::exchange(cut_without_page_, false)) resume(now);
+}
+
+void StallChecker::resume(const Moment& now) {
+  last_sign_ += now.at - std::exchange(paused_at_, std::nullopt).value_or(now.at);
 }
 
 }  // namespace mixcast::lab

@@ -29,6 +29,7 @@ class ViewerJudge {
   void see(const Moment& now, const Skipped& skip);
   void see(const Moment& now, const Retry& retry);
   void see(const Moment& now, Change change);
+  void see(const Moment& now, PageLoad load) { stall_.loaded(now, load); }
   // Whether promises 3 and 4 still bind.
   [[nodiscard]] bool is_owed_service() const { return running_ && viewer_.honest; }
 

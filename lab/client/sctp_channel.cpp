@@ -1,7 +1,5 @@
 #include "lab/client/sctp_channel.h"
 
-#include <bit>
-
 #include "protocol/webrtc/sctp_packet.h"
 
 namespace mixcast::lab {
@@ -12,7 +10,6 @@ using namespace rtc::sctp;
 using webrtc::Association;
 
 constexpr std::uint8_t kImmediate = 8;  // RFC 7053.
-constexpr int kSackSpan = 64;
 
 // A DATA chunk's flags, and the Association's.
 constexpr std::array<std::pair<std::uint8_t, std::uint8_t>, 3> kFlags{
@@ -24,22 +21,19 @@ webrtc::Sack read_sack(Reader& in) {
   webrtc::Sack sack{read_be32(in)};
   in.u32();  // The window.
   for (std::uint32_t gaps = read_be32(in) >> 16; gaps > 0 && in.ok(); --gaps) {
-    const int first = std::max<int>(read_be16(in), 1);
-    for (int i = std::min<int>(read_be16(in), kSackSpan); i >= first; --i) sack.above |= 1ULL << (i - 1);
+    sack.runs.push_back({sack.cumulative + read_be16(in), sack.cumulative + read_be16(in)});
   }
   return sack;
 }
 
 void add_sack(Packet& packet, const webrtc::Sack& sack) {
-  const int gaps = std::popcount(sack.above & ~(sack.above << 1));
+  const std::size_t gaps = sack.runs.size();
   Writer out = packet.add(kSack, 12 + 4 * gaps);
   for (const std::uint32_t word : {sack.cumulative, kWindow, static_cast<std::uint32_t>(gaps) << 16})
     write_be32(out, word);
-  // Adding the lowest bit carries through the lowest run of ones.
-  for (std::uint64_t bits = sack.above; bits != 0; bits &= bits + (bits & -bits)) {
-    const int before = std::countr_zero(bits);
-    write_be16(out, before + 1);
-    write_be16(out, before + std::countr_one(bits >> before));
+  for (const webrtc::Sack::Run& run : sack.runs) {
+    write_be16(out, run.first - sack.cumulative);
+    write_be16(out, run.last - sack.cumulative);
   }
 }
 
@@ -73,7 +67,10 @@ Bytes SctpChannel::receive(Instant now, ByteSpan packet) {
     Reader in{chunks.bytes(size)};
     chunks.bytes(padded(size) - size);
     if (type == kAbort) ended_ = true;
-    if (type == kSack) sack_ = read_sack(in);
+    if (type == kSack) {
+      sack_ = read_sack(in);
+      header.flags |= Association::kAcknowledges;
+    }
     if (type == kForwardTsn) header.abandoned = read_be32(in);
     if (type != kData) continue;
     header.number = read_be32(in);

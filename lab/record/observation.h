@@ -30,6 +30,12 @@ enum class Change {
   kExited,     // By itself.
 };
 
-using Observation = std::variant<Decoded, Output, Skipped, Retry, Change>;
+// A browser, while it has none of its page.
+enum class PageLoad {
+  kRequested,  // Also each time that it tries again.
+  kFirstByte,
+};
+
+using Observation = std::variant<Decoded, Output, Skipped, Retry, Change, PageLoad>;
 
 }  // namespace mixcast::lab

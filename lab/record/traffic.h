@@ -67,6 +67,7 @@ struct Traffic {
     page_bytes += other.page_bytes;
     relay_bytes += other.relay_bytes;
     uplink_queue.merge(other.uplink_queue);
+    tab_cpu.merge(other.tab_cpu);
     neighbors_max = std::max(neighbors_max, other.neighbors_max);
   }
 
@@ -76,6 +77,7 @@ struct Traffic {
   std::int64_t page_bytes = 0;        // Of the servers' bytes, the static hosts'.
   std::int64_t relay_bytes = 0;       // Of the viewers'.
   Histogram uplink_queue{100us, 2s};  // How long each packet waited in a viewer's uplink buffer.
+  Histogram tab_cpu{10ms, 10s};       // What each simulated browser worked for the mesh, in each second.
   int neighbors_max = 0;
 
  private:

@@ -36,6 +36,7 @@ Json bad_minutes(const RunFacts& facts, const Experience& experience) {
   Json by_cause = Json::object();
   for (const auto& [cause, length] : causes) by_cause[cause] = share_of(length, time);
   return {{"bad_minutes_share", share_of(bad_time, time)},
+          {"viewer_minutes", share_of(time, 1min)},
           {"worst_class_bad_minutes_share", worst},
           {"bad_minutes_by_class", by_class},
           {"bad_minutes_by_cause", by_cause}};

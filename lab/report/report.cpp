@@ -32,6 +32,7 @@ Json promises(const Tally& tally, const Counts& total) {
   return {{"violations", counts},
           {"promises_held", held},
           {"figures_count", held && calm_retries <= kMaxRetryShare},
+          {"viewers_started", total[Count::kJoined]},
           {"never_played", tally.first_play.count_from(kNeverStarted)},
           {"retry_later_share", ratio(total[Count::kJoinersRetried], total[Count::kJoiners])},
           {"retry_later_share_calm", calm_retries}};
@@ -98,6 +99,8 @@ Json costs(const Tally& tally, const Counts& total) {
           {"page_share", ratio(tally.traffic.page_bytes, played)},
           {"neighbors_max", tally.traffic.neighbors_max},
           {"uplink_queue_p95_ms", to_ms(tally.traffic.uplink_queue.percentile(0.95))},
+          {"tab_cpu_p50_percent", tally.traffic.tab_cpu.percentile(0.5) / 10ms},
+          {"tab_cpu_p99_percent", tally.traffic.tab_cpu.percentile(0.99) / 10ms},
           {"schedule_p99_us", tally.schedule.percentile(0.99).count()},
           {"dropped", total[Count::kDropped]},
           {"poisoned", total[Count::kPoisoned]},

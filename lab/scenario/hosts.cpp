@@ -66,7 +66,8 @@ Host draw_viewer(const Scenario& scenario, const Arrival& arrival, Random& rando
       .behavior = particular(kind.behavior, random),
       .max_height = kind.max_height,
       .uploads = kind.uploads && kind.client != Client::kPhone,
-      .udp = kind.udp};
+      .udp = kind.udp,
+      .cores = kind.cores};
 }
 
 void draw_unsteadiness(const ViewerClass& kind, Random random, Host& host) {

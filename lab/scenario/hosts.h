@@ -41,6 +41,7 @@ struct Host {
   int max_height = 0;
   bool uploads = true;
   bool udp = true;
+  double cores = 1;
 };
 
 // Every host that takes part before the scenario ends. A viewer runs only once: a joiner is a new host.

@@ -122,6 +122,7 @@ ViewerClass read_class(Section& section) {
   section.read("max_height", kind.max_height, {1, 10'000});
   section.read("uploads", kind.uploads);
   section.read("udp", kind.udp);
+  section.read("cores", kind.cores, {0.05, 64});
   section.choose("nat", kind.nat, kNatNames);
   section.choose("client", kind.client, kClientNames);
   section.choose("behavior", kind.behavior, kBehaviorNames);
@@ -190,6 +191,8 @@ EventSpec read_event(Section& section, const Scenario& scenario) {
   section.read("factor", event.factor, {0.0001, 1});
   section.read("to_kbps", event.narrowed_to, kKbps);
   if (event.action == Action::kNarrow) section.require("to_kbps");
+  if (event.action == Action::kRegionCut && event.pick.kind != Pick::kRegion)
+    section.reject("pick", "must be region:N for a region_cut");
   section.choose("disk", event.disk, kDiskNames);
   section.read(
       "count", event.count,

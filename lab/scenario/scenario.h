@@ -83,6 +83,7 @@ struct ViewerClass {
   int max_height = 0;  // 0: no limit.
   bool uploads = true;
   bool udp = true;
+  double cores = 1;  // That a browser can give to the mesh.
 };
 
 struct AudienceSpec {
@@ -103,6 +104,7 @@ enum class Action {
   kOriginRestart,
   kTrackerRestart,
   kNarrow,
+  kRegionCut,
   kEdgeCrash,
   kEdgeDrain,
   kEdgeAdd,
@@ -113,7 +115,7 @@ enum class Action {
   kOriginHandover,
   kEtcdLeaderCrash,
 };
-inline constexpr std::array<std::string_view, 18> kAllActionNames{"join",
+inline constexpr std::array<std::string_view, 19> kAllActionNames{"join",
                                                                   "leave",
                                                                   "crash",
                                                                   "pause",
@@ -123,6 +125,7 @@ inline constexpr std::array<std::string_view, 18> kAllActionNames{"join",
                                                                   "origin_restart",
                                                                   "tracker_restart",
                                                                   "narrow",
+                                                                  "region_cut",
                                                                   "edge_crash",
                                                                   "edge_drain",
                                                                   "edge_add",

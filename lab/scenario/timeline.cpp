@@ -42,7 +42,7 @@ std::vector<Duration> fault_times(const Scenario& scenario, const EventSpec& eve
   if (event.action == Action::kJoin || event.action == Action::kEdgeAdd || concerns_pair(event.action) ||
       event.at >= scenario.duration)
     return {};
-  if (event.action == Action::kOriginRestart) return {event.at};
+  if (event.action == Action::kOriginRestart || event.action == Action::kRegionCut) return {event.at};
   if (event.action != Action::kTrackerRestart && !concerns_edges(event.action))
     return spread(scenario, event.share, event.at, event.over);
   return server_fault_times(event);
@@ -57,7 +57,7 @@ std::vector<Duration> server_fault_times(const EventSpec& event) {
 }
 
 Timeline::Timeline(const Scenario& scenario, const std::vector<Host>& hosts)
-    : scenario_(scenario), victims_(scenario, hosts) {
+    : scenario_(scenario), hosts_(hosts), victims_(scenario, hosts) {
   for (HostId host = 0; host < std::ssize(hosts); ++host) {
     starts_.emplace(hosts[host].arrives, Step{.at = hosts[host].arrives, .kind = Step::kStart, .host = host});
   }
@@ -71,15 +71,25 @@ Timeline::Timeline(const Scenario& scenario, const std::vector<Host>& hosts)
 }
 
 Duration Timeline::next_at() const {
+  if (!cuts_.empty()) return cuts_.front().at;
   return std::min(starts_.empty() ? Duration::max() : starts_.begin()->first,
                   faults_.empty() ? Duration::max() : faults_.back().at);
 }
 
 std::optional<Step> Timeline::poll(Duration now, const RecentTraffic& traffic) {
   while (next_at() <= now && next_at() != Duration::max()) {
+    if (!cuts_.empty()) {
+      const Step step = cuts_.front();
+      cuts_.pop_front();
+      return step;
+    }
     if (!starts_.empty() && starts_.begin()->first == next_at()) return release();
     const Fault fault = faults_.back();
     faults_.pop_back();
+    if (scenario_.events[fault.event].action == Action::kRegionCut) {
+      begin_region_cut(fault);
+      continue;
+    }
     if (const auto step = begin(fault, traffic)) return step;
     ++left_out_;
   }
@@ -110,7 +120,27 @@ std::optional<Step> Timeline::begin(const Fault& fault, const RecentTraffic& tra
 Step Timeline::release() {
   const Step step = starts_.extract(starts_.begin()).mapped();
   victims_.offer(step.host);
+  cut_with_region(step.at, step.host);
   return step;
+}
+
+void Timeline::begin_region_cut(const Fault& fault) {
+  region_cuts_.push_back(fault);
+  for (HostId host = 0; host < std::ssize(hosts_); ++host) cut_with_region(fault.at, host);
+}
+
+// The origin and its trackers stay outside. Servers return first, and viewers over the event's `over`.
+void Timeline::cut_with_region(Duration at, HostId host) {
+  const Role role = hosts_[host].role;
+  if (role != Role::kViewer && role != Role::kEdge && role != Role::kStaticHost) return;
+  for (const Fault& cut : region_cuts_) {
+    const EventSpec& event = scenario_.events[cut.event];
+    Duration ends = cut.at + draw_length(cut);
+    if (hosts_[host].region != event.pick.index || at >= ends || !victims_.take(host)) continue;
+    if (role == Role::kViewer) ends += random_for(scenario_, "return", host).between(Duration{}, event.over);
+    cuts_.push_back({.at = at, .kind = Step::kPartition, .host = host, .side = cut.event + 1});
+    starts_.emplace(ends, Step{.at = ends, .kind = Step::kReconnect, .host = host});
+  }
 }
 
 // A partition lasts equally long for all who are in it.

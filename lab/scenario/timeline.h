@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
 #include <vector>
@@ -63,12 +64,18 @@ class Timeline {
 
   std::optional<Step> begin(const Fault& fault, const RecentTraffic& traffic);
   Step release();
+  void begin_region_cut(const Fault& fault);
+  // If its region is cut off at that time.
+  void cut_with_region(Duration at, HostId host);
   [[nodiscard]] Duration draw_length(const Fault& fault) const;
 
   const Scenario& scenario_;
+  const std::vector<Host>& hosts_;
   Victims victims_;
+  std::vector<Fault> region_cuts_;        // Those that have begun.
   std::vector<Fault> faults_;             // Without victims yet, the latest first.
   std::multimap<Duration, Step> starts_;  // Starts, and the ends of faults: each makes its host fair game.
+  std::deque<Step> cuts_;                 // With a region. They are due at once.
   int left_out_ = 0;
 };
 

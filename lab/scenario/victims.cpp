@@ -49,6 +49,12 @@ std::optional<HostId> Victims::take(Duration now, const EventSpec& event, const 
   return victim;
 }
 
+bool Victims::take(HostId host) {
+  if (places_[host] < 0) return false;
+  remove(host);
+  return true;
+}
+
 std::optional<HostId> Victims::choose(Duration now, const EventSpec& event, const RecentTraffic& traffic) {
   if (event.action == Action::kOriginRestart) return draw(server_random_, pool(Role::kOrigin));
   if (event.action == Action::kTrackerRestart) return draw(server_random_, pool(Role::kTracker));

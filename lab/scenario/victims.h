@@ -32,6 +32,8 @@ class Victims {
   // Picks one for `event` and removes it.
   [[nodiscard]] std::optional<HostId> take(Duration now, const EventSpec& event,
                                            const RecentTraffic& traffic);
+  // Removes this one, if it is among them.
+  [[nodiscard]] bool take(HostId host);
 
  private:
   static constexpr int kAbsent = -1;

@@ -6,6 +6,7 @@
 #include "lab/sim/desk.h"
 #include "lab/sim/host_trace.h"
 #include "lab/sim/process.h"
+#include "lab/sim/webrtc/tab_cpu.h"
 
 namespace mixcast::lab {
 
@@ -37,6 +38,8 @@ class Machine {
   void take(Desk& desk, const Step& step);
   void start(Desk& desk);
   void resume(Desk& desk);
+  [[nodiscard]] bool is_overworked() const { return cpu_ && cpu_->free_at() > now_; }
+  void count_work(Desk& desk);
   void end(Desk& desk);
   void wake(Desk& desk);
   void hold(Parcel& parcel);
@@ -49,6 +52,8 @@ class Machine {
   std::unique_ptr<Node> gateway_;  // Around a native host, if browsers may call.
   std::unique_ptr<Node> loop_;     // Around an origin with edges, for its CPU. An edge has its own.
   std::unique_ptr<HostTrace> trace_;
+  std::optional<webrtc::TabCpu> cpu_;  // Of a browser.
+  Duration work_counted_{};
   HotMemory hot_;
   Node* node_ = nullptr;
   Duration now_ = -kWarmUp;
@@ -62,7 +67,7 @@ class Machine {
   bool stopping_ = false;
   int idle_wakeups_ = 0;  // In a row, without asking for a later one.
   std::vector<Step> steps_;
-  Crate socket_buffer_;  // Fills only while paused.
+  Crate socket_buffer_;  // Fills only while it is paused or overworked.
   int socket_buffer_used_ = 0;
   Random random_;
 };

@@ -32,6 +32,7 @@ class Process {
   // For the record.
   virtual void note(const Tick&, Change) {}
   virtual void note_coded(const Tick&, HostId /*other*/) {}
+  virtual void note_tcp_sent(const Tick&) {}
   virtual void finish(const Tick&) {}
   [[nodiscard]] virtual std::optional<ViewerStats> viewer_stats() { return std::nullopt; }
 };

@@ -63,7 +63,14 @@ class ViewerProcess final : public Process {
 
   Node& node() override { return tab_ ? static_cast<Node&>(*tab_) : *viewer_; }
 
+  void note_tcp_sent(const Tick& now) override {
+    if (lacks_page_) observe(now, PageLoad::kRequested);
+  }
+
   void drain(const Tick& now) override {
+    if constexpr (std::is_same_v<ViewerType, web::Page>) {
+      if (viewer_->has_first_byte() && std::exchange(lacks_page_, false)) observe(now, PageLoad::kFirstByte);
+    }
     while (const auto event = viewer_->poll_event()) {
       std::visit([&](const auto& what) { report(now, what); }, *event);
     }
@@ -158,6 +165,7 @@ class ViewerProcess final : public Process {
   HostId host_;
   Seed seed_;
   bool resting_ = false;
+  bool lacks_page_ = std::is_same_v<ViewerType, web::Page>;
   Duration restart_at_ = Duration::max();
   Duration next_stats_;
   NeighborCounter neighbors_;

@@ -14,12 +14,19 @@ constexpr int kRegions = 3;
 constexpr double kStartingShare = 0.5;
 constexpr double kEdgeMargin = 1.7;
 constexpr Rate kHighestLowestRung = Rate::kbps(1000);
+constexpr Range<Rate> kOnlyRung{Rate::kbps(2500), Rate::kbps(4000)};
+// After a bad day's last event, so that promise 3 binds for those whom it hit or brought: 30 s from a late
+// start.
+constexpr int kAftermathS = 40;
 
 // Writes one candidate. Each line draws at most once: the order in which arguments are evaluated differs
 // between compilers.
 class Draft {
  public:
-  Draft(Random& random, std::uint64_t seed, int viewers) : random_(random) {
+  Draft(Random& random, std::uint64_t seed, int viewers, const BadDay& day = {})
+      : random_(random), day_(day) {
+    if (day_.has_events())
+      duration_s_ = std::max(duration_s_, day_.at_s + std::max(day_.upload_gone_s, 10) + kAftermathS);
     line("seed = {}", seed);
     line("duration_s = {}", duration_s_);
     stream();
@@ -27,11 +34,12 @@ class Draft {
     network();
     audience(viewers);
     for (int count = whole(0, 7); count > 0; --count) event();
+    bad_events();
   }
 
   // It makes the stream the lowest rung. `plain` is what the text says so far.
   void add_edges(const Scenario& plain) {
-    const int rungs = whole(1, 4);
+    const int rungs = day_.one_quality ? 1 : whole(1, 4);
     int all_kbps = 0;
     for (int rung = rungs - 1; rung >= 0; --rung) {
       all_kbps += kbps_ << rung;
@@ -42,16 +50,20 @@ class Draft {
     if (rungs > 1) replace_line("bitrate_kbps = ", "");
     // A ladder needs a whole number of frames between keyframes.
     replace_line("keyframe_interval_s = 8.3", "keyframe_interval_s = 8\n");
-    const int count = whole(2, 4);
+    // Of four to six edges, one is in the region that is cut off.
+    const int count = whole(2, 4) + (day_.region_cut ? 2 : 0);
+    const int left = count - (day_.region_cut ? 2 : 1);
     replace_line("min_upload_kbps = ",
                  fmt::format("min_upload_kbps = {}\n", all_kbps * (count + 1) * whole(2, 6)));
     double lacking = std::max(1 - least_supply(plain) / kSufficientSupply, 0.0);
     if (random_.chance(0.3) && replace_line("client = \"phone\"", "client = \"phone\"\nudp = false\n"))
       lacking = 1;
+    if (replace_line("name = \"hotel\"", "name = \"hotel\"\nudp = false\n"))
+      lacking = std::min(lacking + day_.hotel_guests / 100.0, 1.0);
     const double joiners = static_cast<double>(draw_hosts(plain).size()) - first_viewer(plain);
     const double lent_kbps = ((lacking + kStartingShare) * joiners * wire_rate(plain.stream).to_kbps() +
                               origin_uplink(plain).to_kbps()) /
-                             (count - 1);
+                             left;
     line("\n[edges]\ncount = {}", count);
     line("upload_kbps_per_viewer = {:.0f}",
          std::min(kEdgeMargin * (lent_kbps + 3 * all_kbps) * count / plain.audience.viewers, 1e5));
@@ -93,7 +105,7 @@ class Draft {
   void stream() {
     line("\n[stream]\nbitrate_kbps = {}", kbps_);
     line("fps = {}", one_of({24, 30, 30, 60}));
-    line("keyframe_interval_s = {}", one_of({0.5, 1.0, 1.0, 2.0, 2.0, 8.3}));
+    line("keyframe_interval_s = {}", day_.rare_keyframes ? 4 : one_of({0.5, 1.0, 1.0, 2.0, 2.0, 8.3}));
     line("keyframe_weight = {}", whole(2, 18));
     line("frame_spread = {}", one_of({0.0, 0.5, 1.0}));
     line("swing = {}", one_of({0.0, 0.0, 0.1, 0.2}));
@@ -102,6 +114,7 @@ class Draft {
   void origin() {
     line("\n[origin]\nmin_upload_kbps = {}", kbps_ * whole(4, 10));
     line("trackers = {}", trackers_);
+    if (day_.crowd == BadDay::Crowd::kBehindOneAddress) line("tickets = true");
   }
 
   void network() {
@@ -110,7 +123,9 @@ class Draft {
     const int farthest = far + whole(0, 120);
     line("\n[network]\nregion_rtt_ms = [[{0}, {1}, {2}], [{1}, {0}, {2}], [{2}, {2}, {0}]]", near, far,
          farthest);
-    line("region_shares = {}", one_of({"[0.5, 0.3, 0.2]", "[0.1, 0.3, 0.6]", "[0.9, 0.05, 0.05]"}));
+    const char* const usual = "[0.5, 0.3, 0.2]";
+    line("region_shares = {}",
+         day_.region_cut ? usual : one_of({usual, "[0.1, 0.3, 0.6]", "[0.9, 0.05, 0.05]"}));
     line("jitter_ms = {}", one_of({0, 2, 2, 5, 10}));
   }
 
@@ -118,17 +133,29 @@ class Draft {
     line("\n[audience]\nviewers = {}", viewers);
     line("initial_share = {}", one_of({0.5, 1.0, 1.0}));
     line("ramp_s = {}", whole(2, 15));
+    const int percent_usual = 100 - day_.large_screens - day_.hotel_guests;
     int percent_left = 100;
     for (int index = classes_ - 1; index >= 0; --index) {
       const int percent = index == 0 ? percent_left : whole(5, std::min(70, percent_left - 5 * index));
       percent_left -= percent;
-      viewer_class(index, percent);
+      viewer_class(index, percent * percent_usual / 10'000.0);
     }
+    if (day_.large_screens > 0) taker_class("screen", day_.large_screens, "browser", 1);
+    if (day_.hotel_guests > 0) taker_class("hotel", day_.hotel_guests, "browser", 100);
+    if (day_.crowd == BadDay::Crowd::kPhones) taker_class("crowd", 0, "phone", 1);
+    if (day_.crowd == BadDay::Crowd::kBehindOneAddress) taker_class("crowd", 0, "browser", 200);
+  }
+
+  void taker_class(std::string_view name, int percent, std::string_view client, int per_address) {
+    line("\n[[audience.class]]\nname = \"{}\"\nshare = {}", name, percent / 100.0);
+    line("client = \"{}\"\nuploads = false\nper_address = {}", client, per_address);
+    line("nat = \"{}\"", one_of({"port_restricted", "port_restricted", "symmetric"}));
+    if (random_.chance(0.6)) unsteadiness();
   }
 
   // Class 0 has no NAT, so that everyone has somebody to reach.
-  void viewer_class(int index, int percent) {
-    line("\n[[audience.class]]\nname = \"c{}\"\nshare = {}", index, percent / 100.0);
+  void viewer_class(int index, double share) {
+    line("\n[[audience.class]]\nname = \"c{}\"\nshare = {}", index, share);
     upload();
     range("download_kbps", kbps_ * one_of({1.4, 2.4, 3.0, 8.0, 20.0}), 4);
     range("access_ms", whole(1, 20), 3);
@@ -142,6 +169,8 @@ class Draft {
 
   // Most classes give about what they take. Some give next to nothing, and some up to 100 Mbit/s.
   void upload() {
+    if (day_.short_of_upload)
+      return range("upload_kbps", std::max(kbps_ * random_.between(0.3, 1), 300.0), 2);
     const int kind = whole(0, 5);
     if (kind == 0) return range("upload_kbps", 300, 2.5);
     if (kind <= 2) return range("upload_kbps", whole(10'000, 33'000), 3);
@@ -181,6 +210,25 @@ class Draft {
     pick(action);
   }
 
+  void bad_events() {
+    const auto begin = [&](std::string_view action) {
+      line("\n[[event]]\naction = \"{}\"\nat_s = {}", action, day_.at_s);
+    };
+    if (day_.region_cut) {
+      begin("region_cut");
+      line("pick = \"region:2\"\nfor_s = [10, 10]\nover_s = 1");
+    }
+    if (day_.upload_gone_s > 0) {
+      begin("throttle");
+      line("share = 1\nfactor = {0:.2f}\nfor_s = [{1}, {1}]", day_.upload_left, day_.upload_gone_s);
+    }
+    if (day_.crowd == BadDay::Crowd::kNone) return;
+    begin("join");
+    line("share = {:.2f}\nover_s = {}", day_.crowd_size, day_.crowd_over_s);
+    if (day_.crowd != BadDay::Crowd::kAnybody)
+      line("pick = \"{}\"", day_.crowd == BadDay::Crowd::kFromAfar ? "region:2" : "class:crowd");
+  }
+
   void pick(Action action) {
     const int kind = whole(0, 5);
     if (kind == 0) line("pick = \"region:{}\"", whole(0, kRegions - 1));
@@ -189,6 +237,7 @@ class Draft {
   }
 
   Random& random_;
+  BadDay day_;
   int duration_s_ = whole(55, 80);
   int kbps_ = one_of({500, 1000, 2500, 2500, 4000, 6000, 8000});
   int trackers_ = whole(1, 3);
@@ -211,14 +260,16 @@ std::string random_scenario(std::uint64_t seed, int max_viewers) {
   }
 }
 
-std::string random_edge_scenario(std::uint64_t seed, int max_viewers) {
+std::string random_edge_scenario(std::uint64_t seed, int max_viewers, const BadDay& day) {
+  const Range<Rate> lowest = day.one_quality ? kOnlyRung : Range<Rate>{{}, kHighestLowestRung};
   Random random(Random{~seed}.next());
   const double fraction = random.between(0.2, 1);
   const int viewers = 1 + static_cast<int>(fraction * fraction * max_viewers);
   for (;;) {
-    Draft draft(random, seed, viewers);
+    Draft draft(random, seed, viewers, day);
     const Scenario plain = parse_scenario(draft.text).value();
-    if (plain.stream.bitrate > kHighestLowestRung || least_downlink(plain) < kSufficientDownlink) continue;
+    const bool fits = plain.stream.bitrate >= lowest.low && plain.stream.bitrate <= lowest.high;
+    if (!fits || least_downlink(plain) < kSufficientDownlink) continue;
     draft.add_edges(plain);
     return draft.text;
   }

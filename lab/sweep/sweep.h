@@ -14,6 +14,7 @@ struct SweepOptions {
   std::optional<int> delay_ms;
   int jobs = 1;
   bool edges = false;
+  bool no_bad_days = false;
 
   [[nodiscard]] std::string scenario(std::uint64_t its_seed) const;
 };

@@ -44,6 +44,25 @@ struct Story {
   int left_out = 0;
 };
 
+TEST(Timeline, ARegionIsCutOffWithItsServersAndItsJoinersAndReturnsWithinASecond) {
+  const Story story{R"(edges = {count = 4, upload_kbps_per_viewer = 600}
+      event = [{at_s = 5, action = "join", share = 1, pick = "region:2"},
+               {at_s = 25, action = "join", share = 1, pick = "region:2"},
+               {at_s = 20, action = "region_cut", pick = "region:2", for_s = [10, 10], over_s = 1}])"};
+  std::vector<HostId> inside;
+  for (HostId host = 0; host < std::ssize(story.hosts); ++host) {
+    if (story.hosts[host].region == 2) inside.push_back(host);
+  }
+
+  EXPECT_EQ(story.hosts[inside.front()].role, Role::kEdge);
+  EXPECT_THAT(story.all(Step::kPartition, &Step::host), testing::UnorderedElementsAreArray(inside));
+  EXPECT_THAT(story.all(Step::kPartition, &Step::at), testing::Each(testing::AnyOf(20s, 25s)));
+  EXPECT_THAT(story.all(Step::kReconnect, &Step::host), testing::UnorderedElementsAreArray(inside));
+  EXPECT_THAT(story.all(Step::kReconnect, &Step::at),
+              testing::Each(testing::AllOf(testing::Ge(30s), testing::Le(31s))));
+  EXPECT_THAT(with("event = [{action = 'region_cut'}]").error(), HasSubstr("region:N"));
+}
+
 TEST(Scenario, EveryShippedFileLoads) {
   for (const auto& file : std::filesystem::recursive_directory_iterator(MIXCAST_SOURCE_DIR "/scenarios")) {
     if (file.is_directory()) continue;

@@ -96,6 +96,34 @@ TEST(RandomScenario, WithEdgesCoversLaddersEdgesFaultsAndBlockedUdp) {
   EXPECT_EQ(udp.size(), 2);
 }
 
+TEST(RandomScenario, BadDaysBringCrowdsLostRegionsLostUploadAndTakers) {
+  std::set<std::string> seen;
+  int unchanged = 0;
+  for (std::uint64_t seed = 1; seed <= 150; ++seed) {
+    const std::string toml = random_edge_scenario(seed, 30, draw_bad_day(seed));
+    unchanged += toml == random_edge_scenario(seed, 30) ? 1 : 0;
+    const auto scenario = parse_scenario(toml);
+    ASSERT_TRUE(scenario) << seed << ": " << scenario.error();
+    const auto note = [&](bool holds, const char* what) {
+      if (holds) seen.insert(what);
+    };
+    note(scenario->origin.tickets, "tickets");
+    note(scenario->stream.keyframe_interval == 4s, "rare keyframes");
+    note(scenario->stream.rungs.empty() && scenario->stream.bitrate >= Rate::kbps(2500), "one high quality");
+    for (const ViewerClass& kind : scenario->audience.classes) {
+      note(kind.name == "hotel" && !kind.udp && kind.per_address >= 100, "hotel");
+      note(kind.name == "screen" && !kind.uploads && kind.max_height == 0, "screen");
+    }
+    for (const EventSpec& event : scenario->events) {
+      note(event.action == Action::kRegionCut, "region");
+      note(event.action == Action::kJoin && event.share > 3, "crowd");
+      note(event.action == Action::kThrottle && event.share == 1 && event.lasts.low == 60s, "upload");
+    }
+  }
+  EXPECT_EQ(seen.size(), 8);
+  EXPECT_NEAR(unchanged, 150 * 0.25, 15);
+}
+
 TEST(RandomScenario, ReplaysSufficesAndCoversEveryActionAndNat) {
   std::set<Action> actions;
   std::set<NatKind> nats;

@@ -10,19 +10,27 @@ namespace mixcast::lab::webrtc {
 class Association {
  public:
   enum class End { kBrowser, kNativeHost };
-  enum Flags : std::uint8_t { kFirst = 1, kLast = 2, kAcknowledgeAtOnce = 4, kAcknowledges = 8 };
+  enum Flags : std::uint8_t {
+    kFirst = 1,
+    kLast = 2,
+    kAcknowledgeAtOnce = 4,
+    kAcknowledges = 8,
+    kBeganInLastPacket = 16
+  };
 
   // Of a simulated packet. The chunk's bytes follow.
   struct Header {
-    Sack sack;
+    Sack sack;  // Only with kAcknowledges.
     std::uint32_t abandoned = 0;
     std::uint32_t number = 0;  // 0 if there is no chunk.
     std::uint8_t flags = 0;
 
-    static Header read(Reader& in) { return {{in.u32(), in.u64()}, in.u32(), in.u32(), in.u8()}; }
+    static Header read(Reader& in);
   };
 
-  Association(End end, Outbox& outbox, const Route& route) : end_(end), outbox_(outbox), route_(route) {}
+  // `overhead`: of DTLS and SCTP, for each packet.
+  Association(End end, Outbox& outbox, const Route& route, std::size_t overhead = kSctpOverhead)
+      : end_(end), outbox_(outbox), route_(route), overhead_(overhead) {}
 
   // Of `about`, only `omitted` and `coded` are used.
   void send(Instant now, ByteView message, const Transmit& about = {});
@@ -40,16 +48,19 @@ class Association {
     std::size_t size = 0;  // With what is omitted.
     std::uint8_t flags = 0;
     bool coded = false;
+
+    // Removes its first so many bytes.
+    [[nodiscard]] Chunk split_off(std::size_t head);
   };
 
   void flush(Instant now);
   void write(const Chunk& chunk, std::uint32_t number);
-  void skip_to(std::uint32_t number);
   void note_received(Instant now, std::uint32_t number, bool urgent);
 
   End end_;
   Outbox& outbox_;
   Route route_;
+  std::size_t overhead_;
 
   std::vector<Chunk> waiting_;
   std::size_t buffered_ = 0;

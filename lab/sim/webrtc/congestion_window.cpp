@@ -13,6 +13,26 @@ constexpr Duration kTimeoutMargin = 110ms;
 
 }  // namespace
 
+void Sack::add(std::uint32_t number) {
+  if (has(number)) return;
+  auto run = std::ranges::find_if(runs, [&](const Run& each) { return each.last + 1 >= number; });
+  if (run == runs.end() || run->first > number + 1) run = runs.insert(run, {number, number});
+  *run = {std::min(run->first, number), std::max(run->last, number)};
+  if (const auto next = run + 1; next != runs.end() && next->first == run->last + 1) {
+    run->last = next->last;
+    runs.erase(next);
+  }
+  skip_to(cumulative);
+}
+
+void Sack::skip_to(std::uint32_t number) {
+  cumulative = std::max(cumulative, number);
+  auto run = runs.begin();
+  for (; run != runs.end() && run->first <= cumulative + 1; ++run)
+    cumulative = std::max(cumulative, run->last);
+  runs.erase(runs.begin(), run);
+}
+
 std::uint32_t CongestionWindow::abandoned() const {
   std::uint32_t number = 0;
   for (auto sent = sent_.begin(); sent != sent_.end() && sent->lost; ++sent) number = sent->number;

@@ -1,25 +1,43 @@
 #pragma once
 
+#include <algorithm>
+#include <span>
 #include <vector>
 
 #include "base/units.h"
 
 namespace mixcast::lab::webrtc {
 
-// Packets are numbered from 1. Bit i of `above` stands for number `cumulative + 1 + i`.
+// What has come. Packets are numbered from 1.
 struct Sack {
+  // Chromium reports no more runs than these. What has come beyond them stays in the sender's window.
+  static constexpr std::size_t kMostRuns = 20;
+
+  struct Run {
+    std::uint32_t first = 0;
+    std::uint32_t last = 0;
+  };
+
   std::uint32_t cumulative = 0;
-  std::uint64_t above = 0;
+  std::vector<Run> runs;  // Each lies behind a hole. The lowest is first.
 
   [[nodiscard]] bool has(std::uint32_t number) const {
-    return number <= cumulative ||
-           (number - cumulative <= 64 && (above >> (number - cumulative - 1) & 1) != 0);
+    return number <= cumulative || std::ranges::any_of(runs, [&](const Run& run) {
+             return run.first <= number && number <= run.last;
+           });
   }
+  [[nodiscard]] std::span<const Run> reported() const {
+    return std::span{runs}.first(std::min(runs.size(), kMostRuns));
+  }
+  void add(std::uint32_t number);
+  // Waits for nothing up to here.
+  void skip_to(std::uint32_t number);
 };
 
 // SCTP's congestion control (RFC 9260, section 7) with the numbers of Chromium's dcSCTP, for a channel that
 // resends nothing. It starts at ten packets, and grows only while it is full. A loss halves it, to no fewer
-// than four. After a timeout it holds one.
+// than four. After a timeout it holds one. The receiver is told to pass only the first hole, so many holes
+// take a round trip each.
 class CongestionWindow {
  public:
   static constexpr int kMtu = 1191;

@@ -29,11 +29,11 @@ inline constexpr std::size_t kCheckBytes = 100;
 inline constexpr std::size_t kCheckedBytes = 64;
 inline constexpr std::size_t kCloseBytes = 39;
 inline constexpr std::size_t kSctpOverhead = 65;
+inline constexpr std::size_t kSctpOverheadBetweenBrowsers = 50;  // They agree on shorter records.
 // The leader sends the even flights, and the other end answers each with the next. The last pair is SCTP's.
 inline constexpr std::array<std::size_t, 10> kFlightsToNativeHost{100, 64,  1200, 60, 1200,
                                                                   650, 550, 70,   90, 150};
-inline constexpr std::array<std::size_t, 12> kFlightsToBrowser{100, 64, 100, 64,  1200, 1200,
-                                                               600, 70, 90,  180, 130,  60};
+inline constexpr std::array<std::size_t, 8> kFlightsToBrowser{100, 64, 1200, 1200, 690, 180, 130, 60};
 
 // Whether it is the flight that a native host answers with its key exchange and signature.
 constexpr bool opens_channel(ByteView bytes) { return Kind{bytes[0]} == Kind::kHandshake && bytes[3] == 4; }

@@ -85,7 +85,9 @@ void Tab::handle_flight(Id id, Connection& connection, std::size_t flight) {
   if (connection.state == Connection::State::kLeading && flight != connection.flight + 1) return;
   if (flight + 1 < connection.flights.size()) send_flight(connection, flight + 1);
   if (flight + 2 < connection.flights.size() || connection.association) return;
-  connection.association.emplace(Association::End::kBrowser, outbox_, connection.route);
+  const bool to_browser = connection.flights.data() == kFlightsToBrowser.data();
+  connection.association.emplace(Association::End::kBrowser, outbox_, connection.route,
+                                 to_browser ? kSctpOverheadBetweenBrowsers : kSctpOverhead);
   connection.repeat_at = now_ + kCheckInterval;
   note_open(id);
 }
@@ -119,7 +121,7 @@ void Tab::send_flight(Connection& connection, std::size_t flight) {
               [&](Writer& out) { out.u8(flight); });
   connection.flight = flight;
   if (connection.association) return;
-  const bool is_sctp = flight >= kFlightsToNativeHost.size() - 2;
+  const bool is_sctp = flight >= connection.flights.size() - 2;
   connection.repeat_at = connection.state == Connection::State::kFollowing ? kNever
                          : flight == 0                                     ? now_ + kFirstChecks
                          : is_sctp                                         ? now_ + kSctpResend

@@ -9,7 +9,7 @@ namespace mixcast::lab::webrtc {
 
 // A simulated browser, whose every packet crosses the network.
 //
-// Left out: the CPU. The time that the page takes to load is in web::Page.
+// Its CPU is in TabCpu, and the time that the page takes to load is in web::Page.
 class Tab final : public BasicTab {
  public:
   using BasicTab::BasicTab;
