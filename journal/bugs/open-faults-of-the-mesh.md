@@ -1,6 +1,6 @@
 # Faults of the mesh that stay open
 
-**Found by** the check of the mesh, and by sweeps on fresh seeds. None is mended.
+**Found by** the check of the mesh, and by sweeps on fresh seeds. The first [is mended](loss-of-others-passed-for-ours.md), and its guess was wrong.
 
 | How it showed | What is known |
 | --- | --- |
