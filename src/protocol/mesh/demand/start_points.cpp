@@ -1,5 +1,6 @@
 #include "protocol/mesh/demand/start_points.h"
 
+#include "protocol/mesh/neighbors/poll.h"
 #include "protocol/mesh/tuning.h"
 
 namespace mixcast {
@@ -14,9 +15,11 @@ Duration longest_backlog(const Situation& situation) {
 }
 
 // The oldest segment that is short of this lane's packets.
-const HeldSegment* first_owed(Instant now, std::span<const Store::Entry> held, wire::Lane lane) {
+const HeldSegment* first_owed(Instant now, std::span<const Store::Entry> held, wire::Lane lane,
+                              bool trusts_repairs) {
   for (const auto& [id, segment] : held) {
-    if (!segment->body() && segment->owed(lane) > 0 && !segment->in_repair(now)) return segment.get();
+    if (!segment->body() && segment->owed(lane) > 0 && !(trusts_repairs && segment->in_repair(now)))
+      return segment.get();
   }
   return nullptr;
 }
@@ -50,7 +53,10 @@ SegmentId start_point(Instant now, const Neighborhood& neighbors, const Store& s
     return std::max(subscription.last_segment(), situation.live_edge) + 2 +
            store.segments_in(supplier.path.round_trip() + old->path.round_trip() + 20ms);
   }
-  if (const HeldSegment* owed = first_owed(now, held, lane)) return owed->header().id;
+  // Where cheats are about, a lane that has lost its supplier has often had nothing from it, and the repairs
+  // may be ordered from its like.
+  const bool trusts_repairs = current || !situation.playing || !polled_cheats(neighbors.all());
+  if (const HeldSegment* owed = first_owed(now, held, lane, trusts_repairs)) return owed->header().id;
   if (!held.empty()) return held.back().id + 1;
   const SegmentId newest = supplier.holdings.newest;
   if (newest == 0) return 0;
