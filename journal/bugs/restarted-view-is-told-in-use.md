@@ -9,4 +9,8 @@
 **Fix.** The limit is there because a pass cannot be called back. So a holder that comes after the End gets no pass, and pays for the change with its first one.
 Free changes with passes would have let one ticket collect passes in a break. Not showing the ticket would have had pages ask four times a second until the next event.
 
+**Cost.** Without a pass it cannot fetch the signed end from the origin, so such a `view` exits (with 0) after 5.3 s, where it took 0.05 s.
+
+On real processes, the release said "in use" at the fifth start after an End. Now seven starts did not, and the next event played.
+
 **Test.** `Tickets.AViewerThatIsStartedAgainAndAgain…`.

@@ -2,6 +2,7 @@
 
 #include "edge/tracker/door.h"
 #include "edge/tracker/seat_registry.h"
+#include "tests/support/known_issue.h"
 
 namespace mixcast::tracking {
 namespace {
@@ -152,6 +153,16 @@ TEST_F(OneSeat, LetsItsHolderRewindAtSeveralServersBesideTheStream) {
 }
 
 // They make the very claims of ServesAPageByTheMeshAndByHttpAfterItHasTriedSeveralEdges.
+TEST_F(OneSeat, ServesOnlyOneOfThoseWhoPoseAsOneHolderByTheMeshAndByHttpAtOneSite) {
+  for (const bool by_http : {false, true, false, true}) enter(1, by_http);
+  run_for(1min);
+  run_for(10min);
+  Duration served{};
+  for (const Guest& guest : guests_) served += guest.served;
+  EXPECT_LT(served, 26min);
+  known_issue([&] { EXPECT_LT(served, 13min); });
+}
+
 TEST_F(OneSeat, ServesOnlyOneOfThoseWhoPoseAsOneHolderByTheMeshAndByHttp) {
   std::uint32_t site = 0;
   for (const bool by_http : {false, true, false, true}) enter(1, by_http).site = ++site;

@@ -16,13 +16,17 @@ Bytes encoded(const World& world, const Message& message) {
   return bytes;
 }
 
-// For good: neighbors let the passes of an earlier generation go stale.
 bool can_let_a_stranger_in(const ticket::Secrets* secrets, const Host& origin) {
   constexpr PeerId kStranger{666};
-  if (secrets == nullptr) return false;
-  const auto pass = ticket::sign_pass(real_crypto(), secrets->passes(), kStranger, {});
-  return ticket::is_authentic(real_crypto(), origin.origin->ticket_keys()->passes, kStranger, pass) &&
-         pass.certificate == origin.origin->pass()->certificate;
+  return secrets != nullptr &&
+         ticket::is_authentic(real_crypto(), origin.origin->ticket_keys()->passes, kStranger,
+                              ticket::sign_pass(real_crypto(), secrets->passes(), kStranger, {}));
+}
+
+// Neighbors let the passes of an earlier generation go stale.
+bool can_keep_a_stranger_in(const ticket::Secrets* secrets, const Host& origin) {
+  return can_let_a_stranger_in(secrets, origin) &&
+         secrets->passes().certificate == origin.origin->pass()->certificate;
 }
 
 // It answers the origin before the tracker does, with a key of its own.
@@ -106,14 +110,14 @@ TEST(Trust, ARevocationTakesAllSecretsFromAnEdgeDuringTheRun) {
       world.add_viewer({}, ticket::write_ticket(real_crypto(), ticket::own_issuer(real_crypto(), world.key()),
                                                 world.key().channel, {"ada", kEpoch + 1h}));
   world.run_for(3s);
-  ASSERT_TRUE(can_let_a_stranger_in(revoked.viewer->wallet().secrets(), origin));
+  ASSERT_TRUE(can_keep_a_stranger_in(revoked.viewer->wallet().secrets(), origin));
   origin.origin->set_revoked_edges({tag_of_edge(real_crypto(), "oslo")});
   world.run_for(3s);
 
   const ticket::Secrets& kept = *revoked.viewer->wallet().secrets();
   const ticket::Secrets& renewed = *good.viewer->wallet().secrets();
-  EXPECT_FALSE(can_let_a_stranger_in(&kept, origin));
-  EXPECT_TRUE(can_let_a_stranger_in(&renewed, origin));
+  EXPECT_FALSE(can_keep_a_stranger_in(&kept, origin));
+  EXPECT_TRUE(can_keep_a_stranger_in(&renewed, origin));
   EXPECT_NE(kept.shared(), renewed.shared());
   EXPECT_EQ(kept.tag_of(real_crypto(), "ada"), renewed.tag_of(real_crypto(), "ada"));
   const ticket::SignedPass& pass = *fan.viewer->wallet().pass();
@@ -124,7 +128,7 @@ TEST(Trust, ARevocationTakesAllSecretsFromAnEdgeDuringTheRun) {
   // As when the line of an expired credential is removed.
   origin.origin->set_revoked_edges({});
   world.run_for(3s);
-  EXPECT_FALSE(can_let_a_stranger_in(revoked.viewer->wallet().secrets(), origin));
+  EXPECT_FALSE(can_keep_a_stranger_in(revoked.viewer->wallet().secrets(), origin));
 }
 
 TEST(Trust, ASuccessorGoesOnWithTheGenerationOnAirOrBeginsANewOneIfItMissedTheRevocation) {
@@ -145,7 +149,7 @@ TEST(Trust, ASuccessorGoesOnWithTheGenerationOnAirOrBeginsANewOneIfItMissedTheRe
     ASSERT_TRUE(standby.origin->first_segment());
     EXPECT_EQ(standby.origin->pass()->certificate == on_air, was_told);
     EXPECT_GE(ticket::read_key(standby.origin->pass()->certificate).since, ticket::read_key(on_air).since);
-    EXPECT_FALSE(can_let_a_stranger_in(revoked.viewer->wallet().secrets(), standby));
+    EXPECT_FALSE(can_keep_a_stranger_in(revoked.viewer->wallet().secrets(), standby));
     EXPECT_TRUE(admits(world));
   }
 }
