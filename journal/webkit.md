@@ -17,6 +17,10 @@ Debian's WebKitGTK 2.50.6 is: it has Safari's DOM, WebCodecs and ManagedMediaSou
 
 A clip that FFmpeg loops with `-c copy` kept WebKitGTK reopening its stream: its buffered range ended at each seam, which Chromium plays across. The test uses an unbroken source. An encoder with holes in its timestamps may thus stall WebKit; that is not traced.
 
+**WebKitGTK hangs in about one start in seventy** (4 of 273 new browsers on a busy machine, and none of 108 reloads). Its main thread then waits for ever inside GStreamer's `gst_pad_push_event`, before the first picture.
+Reading pixels back is not the cause, and loading the codecs on an empty page first did not help. The page's first seek, which races the pipeline's start, is the suspect. That is not mended:
+the test starts one more browser after such a hang, says so, and fails at a second one or at a crash.
+
 ## Decisions
 
 - **Three things are told by name** (`web/player/quirks.js`), since trying cannot find them: a crash, a stumble that no script sees, and an iPhone's full screen. All else is judged by behavior.

@@ -167,6 +167,7 @@ function stopHls() {
 // A proxy may pass plain answers, but not an endless one. And a fallback may outlive all servers.
 // No server counts its HLS players, so a page that is told to wait does not go round that at its own site.
 function sitesToSearch() {
+  if (screen.state === "refused") return [];
   if (!hasConnected) return serversAreFull ? fallbacks() : hlsSites();
   return CUT_OFF.includes(screen.state) && !screen.event.interrupted ? fallbacks() : [];
 }

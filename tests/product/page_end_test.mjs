@@ -148,6 +148,13 @@ test("HLS is looked for at the page's own site only by a page that no server has
   assert.deepEqual([...page.searched], []);
 });
 
+test("a page whose ticket is refused does not try it on HLS, where it could take another fan's place", () => {
+  const page = new Page();
+  page.supplies[0].steer = () => ({ state: "refused" });
+  page.pass(1, OPEN, "broken");
+  assert.deepEqual([...page.searched], []);
+});
+
 test("a page that has played looks for its fallback, but not in the encoder's break", () => {
   const page = new Page();
   page.pass(10, OPEN, "live");

@@ -6,6 +6,7 @@ import { hasWasm, openPage, says, untilHeard } from "./browser.mjs";
 import { Show, sleep, until } from "./harness.mjs";
 
 const SLIDES_S = 24;
+const LAST_LEVEL = 170;
 const SECOND_LEVEL = 40; // Until the second slide has come, the first is a picture that has stopped.
 
 // The brightness rises with each slide. After them comes white video.
@@ -34,7 +35,8 @@ async function watchSlides(page) {
   await until("the slides have given way to video", async () => {
     const [before, level, state] = [await stateOf(page), await brightnessOn(page), await stateOf(page)];
     if (level > 240) return true;
-    if (before === "live" && state === "live" && !(levels.size === 0 && level < SECOND_LEVEL)) levels.add(level);
+    const isAfterLast = [...levels].some((each) => each > LAST_LEVEL); // The player then opens afresh, under a spinner.
+    if (!isAfterLast && before === "live" && state === "live" && !(levels.size === 0 && level < SECOND_LEVEL)) levels.add(level);
     states.push(state);
     await sleep(300);
   });

@@ -1,6 +1,8 @@
 // WebKitGTK under Xvfb, by WebDriver. It has Safari's engine, with GStreamer for its media, and no WebRTC.
 import { until } from "./harness.mjs";
 
+const PATIENCE_MS = 20_000; // The driver would wait for ever for a page that hangs.
+
 // Resolves to a page with evaluate(), textContent() and click(), as Playwright has them.
 export async function openInWebKit(show, url) {
   const display = show.run("Xvfb", "-displayfd 1 -nolisten tcp -screen 0 1160x900x24".split(" "));
@@ -13,7 +15,7 @@ export async function openInWebKit(show, url) {
   show.atEnd(() => process.kill(-driver.child.pid, "SIGKILL")); // With the browser's processes.
 
   async function ask(path, body) {
-    const { value } = await (await fetch(`http://${host}:${port}/session${path}`, body && { method: "POST", body: JSON.stringify(body) })).json();
+    const { value } = await (await fetch(`http://${host}:${port}/session${path}`, { signal: AbortSignal.timeout(PATIENCE_MS), ...(body && { method: "POST", body: JSON.stringify(body) }) })).json();
     if (value?.error) throw new Error(`${value.error}: ${value.message}`);
     return value;
   }

@@ -16,6 +16,20 @@ function ageOnScreen() {
   return (Date.now() - Array.from({ length: bits }, (_, bit) => isSet(bit) * 2 ** bit).reduce((sum, each) => sum + each)) % 2 ** bits;
 }
 
+// Null if the browser's own thread hangs before the first picture. GStreamer deadlocks so in about one start in seventy (journal/webkit.md).
+async function startIn(show) {
+  const page = await openInWebKit(show, show.page);
+  const hasHung = (error) => (error.name === "TimeoutError" ? "hung" : Promise.reject(error));
+  const look = () => page.evaluate(() => {
+    if (!window.rates) document.addEventListener("ratechange", ({ target }) => window.rates.push(target.playbackRate), true);
+    window.rates ??= [];
+    return document.body.dataset.state === "live";
+  });
+  if ((await until("WebKit plays", () => look().catch(hasHung))) !== "hung") return page;
+  console.log("WebKit has hung at its start.");
+  return null;
+}
+
 function dressAsIphone() {
   Object.defineProperty(document, "fullscreenEnabled", { value: false });
   HTMLVideoElement.prototype.webkitEnterFullscreen = function () {
@@ -42,7 +56,8 @@ test("Apple's browsers", { skip: !hasWasm }, (t) =>
     });
 
     await t.test("WebKit plays at one pace, pauses, rewinds, and sees the end", async () => {
-      const page = await openInWebKit(show, show.page);
+      const page = (await startIn(show)) ?? (await startIn(show));
+      assert.ok(page, "WebKit has hung twice");
       const press = (key) => page.evaluate((key) => document.body.dispatchEvent(new KeyboardEvent("keydown", { key, bubbles: true })), key);
       const shows = (what, badge, fits) =>
         until(`WebKit shows ${what}`, async () => {
@@ -50,7 +65,6 @@ test("Apple's browsers", { skip: !hasWasm }, (t) =>
           if (said !== badge || !fits(ageMs)) throw new Error(`it says ${said}, and the picture's age is ${ageMs}`);
           return true;
         });
-      await page.evaluate(() => document.addEventListener("ratechange", ({ target }) => (window.rates ??= []).push(target.playbackRate), true));
       await shows("live video", "Live", (ms) => ms < 6000);
       await page.click("#screen");
       await until("one stream has played for 8 s, with sound", async () => {
@@ -59,7 +73,7 @@ test("Apple's browsers", { skip: !hasWasm }, (t) =>
         return true;
       });
       await shows("live video", "Live", (ms) => ms < 6000);
-      assert.deepEqual(await page.evaluate(() => window.rates ?? []), []);
+      assert.deepEqual(await page.evaluate(() => window.rates), []);
 
       await press("j");
       await shows("the past", "Not live", (ms) => ms > 8000 && ms < 30_000);
