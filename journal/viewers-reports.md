@@ -42,3 +42,37 @@ A stranger can thus still make an event of under 4,000 viewers for each server a
 
 It is a stall in the totals, since fans had no picture. But with it in the share of recent seconds, 10 s of break would leave the badge off green for about half a minute afterwards (calculated), and advise a lower bitrate.
 The server knows when it had video itself, and leaves those seconds out of the recent share. By the same knowledge it drops the start time of a fan who came before the show.
+
+## Measured
+
+All on three cores of a machine at load 50 to 170, one run each.
+
+| Case | Before | Now |
+| --- | --- | --- |
+| 50 of 70 clients behind 14 Mbit/s | 20 to 22 viewers, 99.7% on time, green | 69 to 72 viewers, 72 to 75% on time, *Viewers wait* |
+| 30 HLS players and 10 clients fill an edge's 10 Mbit/s | Room for 17; servers send 309% of a CDN | 40 viewers, no room, *Edges are full*; 72 to 85% |
+
+`bench/figures_bench`, with 45 edges and a full report: 54 ms of CPU for five seconds, which is 1.1% of a core, and 3.1% while the report's page is open.
+`SCALE=0.02 bench/million` counted the million through a handover and a takeover, in the status and in the report. The standby, which does the same sums, took 0.12 to 0.14 cores in all.
+
+### Against the clients' own records
+
+`bench/report_accuracy.mjs` has a narrow line, blocked UDP, an encoder's break and an edge's death. 200 clients need about seven cores, so on three they were starved, and so was the script that times them.
+The table has how far the report was from their logs. **The aim of 5% in every figure was not met in any run**, and no run was on a quiet machine.
+
+| Run | Most viewers | Starts | Start time | Played | Stalled | Minutes | Bad minutes | Bytes |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 200, 25 frames a second | +2% | 0 | +11% | −16% | +23% | +35% | +40% | 0 |
+| 60, and a viewer that moves goes on with its minute | 0 | 0 | +4% | +6% | −18% | 0 | −40% | 0 |
+| 200, 8 frames a second | +3% | 0 | +12% | −48% | +118% | −1% | +32% | 0 |
+| The same, and bursts stall once | +2% | 0 | +10% | −1% | +9% | 0 | +7% | 0 |
+| The same again, and the script counts skips | +2% | −11% | −82% | +13% | −30% | +5% | +9% | 0 |
+
+The script took a gap of 500 ms for a stall in the first run, 290 ms in the second, and 1.1 s after that. In the second, every client had a stall in its second minute by the script, which probably timed its own hiccups.
+The runs found three faults:
+
+- Each change of server began a new minute, and those who stall change most.
+- A starved client plays in bursts, and each gap between two counted as a stall. The bitrate gave it away: 542 kbit/s of a stream of 280. `PlayMeter` now keeps what came early in hand, as a player does.
+- In the last run 22 starts were missing, and by the logs some clients had waited very long. A start was dropped whenever a break fell into it, which hides the slowest. It now counts as far as the server saw it wait beside video. That was mended after the run, with a unit test. The run's other differences are not traced.
+
+The three Chromiums played 3 to 4% less by the report than by their frames, and started 0.4 to 0.6 s later. The likely cause is that the page waits for a picture that moves, and the script took the first still.

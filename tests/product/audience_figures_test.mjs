@@ -26,9 +26,9 @@ test("viewers who stall behind one address are counted, and turn the badge", () 
       const status = await event.api.get("status");
       assert.match(status.badge, /^Viewers (wait|skip)$/);
       assert.ok(status.audience.on_time < 0.8 && status.audience.viewers === 14, JSON.stringify(status.audience));
+      assert.equal(status.samples.at(-1).viewers, 14);
       return status;
     });
-    assert.equal(status.samples.at(-1).viewers, 14);
     assert.doesNotMatch(status.warnings.join(), /relay/);
     assert.equal(status.samples.at(-1).relays, 0);
     const metrics = await until("so do the metrics", async () => {

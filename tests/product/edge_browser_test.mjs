@@ -28,5 +28,6 @@ test("a browser plays through an edge, and through another when that one dies", 
     const killed = Date.now();
     await playsAt(second);
     console.log(`fresh pictures from the second edge ${Date.now() - killed} ms after the first was killed`);
-    assert.deepEqual(page.troubles.filter((trouble) => !/\/stream\/|\/report\?/.test(trouble)), []);
+    const isReport = (url) => [first, second].some((edge) => url.startsWith(`${edge.url}${show.link.slice(-64)}/report?`));
+    assert.deepEqual(page.troubles.filter((trouble) => !trouble.includes("/stream/") && !isReport(trouble)), []);
   }));

@@ -34,6 +34,7 @@ export class Rehearsal {
     const flags = ["--credential", await credentialFor(this.show, name), "--shards", 1, "--upload-kbps", kbps ?? 100_000, "--region", region, "--rewind-cache", this.show.folder];
     const program = this.show.run("env", [...home.enter, MIXCAST, "edge", this.show.link, ...flags, ...web, "--metrics", `${home.ip}:9100`]);
     const edge = Object.assign(program, { home, row: async () => (await this.api.get("edges")).edges.find((each) => each.name === name) });
+    await edge.says(/serving viewers/);
     await until(`${name} has room`, async () => (await edge.row()).room > 0);
     this.edges.push(edge);
     return edge;

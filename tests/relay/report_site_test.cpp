@@ -138,6 +138,17 @@ TEST_F(Reports, AViewerThatNeverGetsAPictureHasBadMinutes) {
   EXPECT_EQ(usage().bad_minutes, 2);
 }
 
+TEST_F(Reports, ASlowStartCountsThoughABreakFellIntoIt) {
+  for (int i = 0; i < 6; ++i) {
+    tell(1, 1, "state=joining");
+    wait(4s, i < 5);
+  }
+  wait(1s);
+  tell(1, 1, "state=playing&start_ms=25000");
+  EXPECT_EQ(usage().starts, 1);
+  EXPECT_EQ(usage().start_ms, 20'000);
+}
+
 TEST_F(Reports, APageGoesWhenItSaysSoOrFallsSilent) {
   tell(1, 1, kPlays);
   tell(2, 2, kPlays);

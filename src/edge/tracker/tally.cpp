@@ -83,8 +83,11 @@ Usage Tally::book(Instant now, Account& account, const ViewerReport& report) {
   sums_.totals.delays.add(delay, (rise.played + 500ms) / 1s);
   std::int64_t flaws = std::max(rise.stalls, minutes_in(rise.stalled));
 
-  const Duration start = bounded(report.start.value_or(0s), kLongestStart);
-  if (report.start && !std::exchange(account.has_started, true) && has_had_video(now, now - time - start)) {
+  // A wait that a break of the video fell into counts only as far as it was seen to be in vain.
+  const Duration told_start = bounded(report.start.value_or(0s), kLongestStart);
+  const bool is_unbroken = has_had_video(now, now - time - told_start);
+  const Duration start = is_unbroken ? told_start : std::min(told_start, account.waited);
+  if (report.start && !std::exchange(account.has_started, true) && (is_unbroken || start > kSlowStart)) {
     usage.starts = 1;
     usage.start_ms = start / 1ms;
     sums_.totals.starts.add(start);
