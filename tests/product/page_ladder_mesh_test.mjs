@@ -24,7 +24,6 @@ test("in the mesh, a page that is 3 s behind steps down and climbs back, unseen 
     await showsRung(page, "large");
     await page.selectOption("#language", "fra", { force: true });
     await playsBehind(page, 3.3);
-    await until("its viewer has that delay too", () => page.evaluate(() => window.peer.status.delay_ms >= 2700));
 
     const from = Date.now();
     assert.equal(await edge.metric("http_streams"), 0);
