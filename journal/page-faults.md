@@ -37,6 +37,9 @@ Sixteen pages and one of two edges return from a cut together. Simulated, in vie
 We expected the page's rule to mend the rest, and on the first scenario it did nothing. The traces showed pages that the new edge *served*, 0.4 s after its start, when it knew of no other edge yet.
 The page's rule shows only when the cut's length varies: the request to the live edge was lost, and the page waited up to 2.8 s for it. The last two rows gained nothing, and were left out. The one that remains is not traced.
 
+On real processes, three runs with three cores to themselves kept every promise. Four runs that shared those cores with other work, at a machine's load of over 100, failed for 7 to 16 pages.
+There the pages stood for 0.3 s at a time, and an answer took 0.75 s or more. Two of four pages that were traced had given up a request that was 0.4 to 0.8 s old, and asked again. That limit of 0.3 s should follow the measured time of an answer.
+
 ## Two stories that the move to one copy tipped
 
 Both are chaotic. Each was first counted on fresh seeds, and then traced (all simulated).
