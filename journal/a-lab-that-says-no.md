@@ -37,11 +37,12 @@ What fits is that Chromium fills a packet with the head of the next message that
 [The lab's guide](../docs/lab.md#random-scenarios) lists the troubles. They come from a generator of their own, so `--no-bad-days` gives each seed's earlier event, and a quarter of the seeds have none.
 They come at least 50 s before the end, so that promise 3 binds for those whom they bring.
 
-**What the sweep rules out**, which nobody else has reviewed yet:
+**What the sweep rules out**, with the doubts that a review added:
 
 | Ruled out | Why | Doubt |
 | --- | --- | --- |
-| A downlink under 1.25 times the lowest rung with its headers | No protocol could play it | None |
+| A downlink under 1.25 times the lowest rung with its headers | Kept from the earlier draws | It is not impossible. The margin comes on top of swing, hiccups and control traffic, so a steady 750 kbit/s is refused for a rung of 500, which the HTTP stream serves |
+| Two faults of one viewer at once | The timeline has one for each | While all uplinks are throttled, nearly all other faults are left out |
 | A narrowing to under twice the lowest rung | Kept from the earlier draws | It is not impossible |
 | Edges that are short of upload | Joiners must then wait, which the contract allows only in a declared overload | **The margin is far too kind.** Edges are sized for the crowd that will come, and often could serve everybody. The arena's have 600 kbit/s a viewer, and these 5,000 to 50,000. So the sweep says little about full edges |
 | Losing the origin's region, or more than one edge beside a region's | The first is a failover. The second needs larger events | The second is not impossible |

@@ -53,11 +53,13 @@ class Totals {
     const std::scoped_lock lock(mutex_);
     viewers_ += report["viewers_started"].get<std::int64_t>();
     for (const Json& count : report["violations"]) violations_ += count.get<std::int64_t>();
+    left_out_ += report["victims_left_out"].get<std::int64_t>();
     minutes_ += report["viewer_minutes"].get<double>();
     bad_minutes_ += report["viewer_minutes"].get<double>() * report["bad_minutes_share"].get<double>();
   }
 
   void print() const {
+    fmt::print("{} faults found no viewer that was free of another, and were left out\n", left_out_);
     fmt::print("{} viewers had {} violations, and {:.2f}% of their {:.0f} minutes were bad\n", viewers_,
                violations_, minutes_ > 0 ? 100 * bad_minutes_ / minutes_ : 0, minutes_);
   }
@@ -66,6 +68,7 @@ class Totals {
   std::mutex mutex_;
   std::int64_t viewers_ = 0;
   std::int64_t violations_ = 0;
+  std::int64_t left_out_ = 0;
   double minutes_ = 0;
   double bad_minutes_ = 0;
 };

@@ -21,6 +21,8 @@ class Client {
 
   // For simulated TCP, whose packets go the way of the datagrams.
   virtual void handle_packet(Instant /*now*/, const Datagram& /*packet*/) {}
+  // Whether any byte of any response has come, though no message may be whole yet.
+  [[nodiscard]] virtual bool was_answered() const { return false; }
   virtual void tick(Instant /*now*/) {}
   [[nodiscard]] virtual std::optional<Transmit> poll_transmit(Instant /*now*/, ByteSpan /*buffer*/) {
     return std::nullopt;

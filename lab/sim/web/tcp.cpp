@@ -32,10 +32,11 @@ void Tcp::abort() {
   closed_ = true;
 }
 
-void Tcp::handle_packet(Instant now, Reader& packet) {
+bool Tcp::handle_packet(Instant now, Reader& packet) {
   const std::uint8_t kind = packet.u8();
   closed_ = closed_ || kind == kReset;
   if (!closed_) kind == kAck ? handle_ack(now, packet) : handle_data(packet);
+  return !closed_ && kind != kAck;
 }
 
 // A timeout only probes. The window shrinks if the answer shows a loss, so a hiccup costs none, as with

@@ -26,8 +26,8 @@ class Tcp {
   void send(Instant now, Bytes content, std::size_t size);
   // Discards what is unsent, and resets the other end.
   void abort();
-  // `packet` is past the connection's number.
-  void handle_packet(Instant now, Reader& packet);
+  // `packet` is past the connection's number. Returns whether it carried data.
+  bool handle_packet(Instant now, Reader& packet);
   void tick(Instant now);
   [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer);
   [[nodiscard]] std::optional<Bytes> poll_message();

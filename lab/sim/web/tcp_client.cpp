@@ -37,7 +37,7 @@ void TcpClient::handle_packet(Instant now, const Datagram& packet) {
   const auto [found, is_unknown] = connections_.try_emplace(request, packet.from, Tcp{packet.from, request});
   if (is_unknown) close(request);
   Connection& connection = found->second;
-  connection.tcp.handle_packet(now, in);
+  if (connection.tcp.handle_packet(now, in) && connection.secured) answered_ = true;
   while (auto next = connection.tcp.poll_message()) {
     const Message type{next->front()};
     if (type == Message::kSyn) {

@@ -16,6 +16,7 @@ class TcpClient final : public Client {
   }
 
   void handle_packet(Instant now, const Datagram& packet) override;
+  [[nodiscard]] bool was_answered() const override { return answered_; }
   void tick(Instant now) override;
   [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer) override;
 
@@ -34,6 +35,7 @@ class TcpClient final : public Client {
 
   std::map<Request, Connection> connections_;
   Request opened_ = 0;
+  bool answered_ = false;
 };
 
 }  // namespace mixcast::lab::web
