@@ -19,6 +19,13 @@ async function serve(show, respond) {
   return `http://${server.address().address}:${server.address().port}/`;
 }
 
+// Runs in the page. Its clock stands at the click, and the story runs the timers.
+function holdTimers() {
+  window.timers = [];
+  performance.now = () => 0;
+  window.setTimeout = (run, due) => window.timers.push({ run, due });
+}
+
 test("the page's script comes within two round trips of slow start, and its rules within the third", { skip: !hasWasm }, () => {
   const html = readFileSync(`${process.env.MIXCAST_BUILD}/watch-page/index.html`);
   const [script, whole] = [html.subarray(0, html.indexOf('<script id="rules"')), html].map((part) => gzipSync(part, { level: 9 }).length);
@@ -30,12 +37,11 @@ for (const [name, bytes] of [["its HTML has come", Infinity], ["the first packet
     const html = readFileSync(`${process.env.MIXCAST_BUILD}/watch-page/index.html`);
     const site = await serve(show, ({ url }, answer) => url === "/" && answer.writeHead(200, { "Content-Type": "text/html" })[bytes < html.length ? "write" : "end"](html.subarray(0, bytes)));
     const page = await (await launchChromium(show)).newPage();
-    await page.clock.install({ time: 0 });
-    await page.clock.pauseAt(1);
+    await page.addInitScript(holdTimers);
     await page.goto(`${site}#${new URL(site).host}/${"ab".repeat(32)}`, { waitUntil: "commit" });
     await says(page, "#headline", /Joining/);
     assert.equal(await page.isVisible("#slow"), false);
-    await page.clock.runFor(3900);
+    await page.evaluate(() => window.timers.filter(({ due }) => due <= 3900).forEach(({ run }) => run()));
     assert.equal(await page.isVisible("#slow"), true);
   });
 }
