@@ -20,6 +20,19 @@ function addConnection() {
   window.connectBy = (type) => Object.assign(connection, { type }).dispatchEvent(new Event("change"));
 }
 
+// `openWays()` counts the peer connections and HTTP streams by which video could come or go.
+function countWays() {
+  const [connections, signals, { fetch }] = [[], [], window];
+  window.RTCPeerConnection = class extends RTCPeerConnection {
+    constructor(options) {
+      super(options);
+      connections.push(this);
+    }
+  };
+  window.fetch = (url, options) => (/\/stream\//.test(url) && signals.push(options.signal), fetch(url, options));
+  window.openWays = () => connections.filter(({ signalingState }) => signalingState !== "closed").length + signals.filter(({ aborted }) => !aborted).length;
+}
+
 test("sharing", { skip: !hasWasm }, (t) =>
   Show.of(async (show) => {
     await broadcastLoop(show, "--upload-kbps", 50_000);
@@ -61,15 +74,16 @@ test("sharing", { skip: !hasWasm }, (t) =>
     });
 
     await withFan("and the download end in a long pause", PHONE, async (open) => {
-      const page = await open();
+      const page = await open(countWays);
       await shares(page, false);
+      assert.ok((await page.evaluate(() => window.openWays())) > 0);
       await page.evaluate(() => {
         window.states = new Set();
         new MutationObserver(() => window.states.add(document.body.dataset.state)).observe(document.body, { attributes: true });
       });
       await page.keyboard.press("k");
       await says(page, "#neighbors", /^0$/);
-      await until("no server counts it", async () => (await show.controlRoom()).samples.at(-1).viewers === 0);
+      await until("it has no connection and no stream", () => page.evaluate(() => window.openWays() === 0));
       await isIn(page, "paused");
       await page.keyboard.press("k");
       await isIn(page, "live");
