@@ -54,8 +54,9 @@ SegmentId start_point(Instant now, const Neighborhood& neighbors, const Store& s
            store.segments_in(supplier.path.round_trip() + old->path.round_trip() + 20ms);
   }
   // Where cheats are about, a lane that has lost its supplier has often had nothing from it, and the repairs
-  // may be ordered from its like.
-  const bool trusts_repairs = current || !situation.playing || !polled_cheats(neighbors.all());
+  // may be ordered from its like. In step there is no time to order those again.
+  const bool trusts_repairs =
+      current || !situation.playing || !situation.in_step || !polled_cheats(neighbors.all());
   if (const HeldSegment* owed = first_owed(now, held, lane, trusts_repairs)) return owed->header().id;
   if (!held.empty()) return held.back().id + 1;
   const SegmentId newest = supplier.holdings.newest;
