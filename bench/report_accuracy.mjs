@@ -57,7 +57,7 @@ async function openPage(show, browser) {
 function figuresOf(records, end) {
   const started = records.filter(({ pictures }) => pictures.length > 0);
   const stallsOf = ({ pictures, skips = [] }) => pictures.map((from, i) => ({ from, ms: (pictures[i + 1] ?? end) - from })).filter(({ ms }, i) => ms > STALL_MS || skips.includes(i));
-  const badMinutesOf = (record) => new Set(stallsOf(record).map(({ from }) => Math.floor((from - record.pictures[0]) / 60_000))).size;
+  const badMinutesOf = (record) => new Set(stallsOf(record).flatMap(({ from, ms }) => [from, from + ms].map((at) => Math.floor((at - record.pictures[0]) / 60_000)))).size;
   const stalled_s = sum(started.flatMap(stallsOf), ({ ms }) => ms) / 1000;
   const played_s = sum(started, ({ pictures }) => end - pictures[0]) / 1000 - stalled_s;
   const bytes = sum(started, (record) => record.bytes);

@@ -45,7 +45,7 @@ The server knows when it had video itself, and leaves those seconds out of the r
 
 ## Measured
 
-All on three cores of a machine at load 50 to 170, one run each.
+All on three cores of a machine at load 35 to 170, one run each.
 
 | Case | Before | Now |
 | --- | --- | --- |
@@ -67,12 +67,16 @@ The table has how far the report was from their logs. **The aim of 5% in every f
 | 200, 8 frames a second | +3% | 0 | +12% | −48% | +118% | −1% | +32% | 0 |
 | The same, and bursts stall once | +2% | 0 | +10% | −1% | +9% | 0 | +7% | 0 |
 | The same again, and the script counts skips | +2% | −11% | −82% | +13% | −30% | +5% | +9% | 0 |
+| 60, not starved, with slow starts counted | +5% | 0 | +1% | +1% | 0 | 0 | +20% | 0 |
 
 The script took a gap of 500 ms for a stall in the first run, 290 ms in the second, and 1.1 s after that. In the second, every client had a stall in its second minute by the script, which probably timed its own hiccups.
+In the last it gave a stall only to the minute in which it began, and lacked 12 bad minutes, as many as there were clients on the narrow line. It now gives it to both, and was not run again.
 The runs found three faults:
 
 - Each change of server began a new minute, and those who stall change most.
 - A starved client plays in bursts, and each gap between two counted as a stall. The bitrate gave it away: 542 kbit/s of a stream of 280. `PlayMeter` now keeps what came early in hand, as a player does.
-- In the last run 22 starts were missing, and by the logs some clients had waited very long. A start was dropped whenever a break fell into it, which hides the slowest. It now counts as far as the server saw it wait beside video. That was mended after the run, with a unit test. The run's other differences are not traced.
+- In the fifth run 22 starts were missing, and by the logs some clients had waited very long. A start was dropped whenever a break fell into it, which hides the slowest. It now counts as far as the server saw it wait beside video. That was mended after the run, with a unit test. The run's other differences are not traced.
+
+A real page was also counted twice for a moment, in about one run of `product.page_figures` in fifteen. The likely cause: its viewer said only from its first tick on that it reports elsewhere. It now says so from its first request.
 
 The three Chromiums played 3 to 4% less by the report than by their frames, and started 0.4 to 0.6 s later. The likely cause is that the page waits for a picture that moves, and the script took the first still.

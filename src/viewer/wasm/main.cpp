@@ -234,10 +234,12 @@ TO_WORKER(addTracker) bool add_tracker(std::size_t size) {
 
 // The input is the channel id, a seed, the link key's secret and any ticket.
 TO_WORKER(start)
-void start(std::size_t size, int max_upload_kbps, bool has_net, bool logs_events, double waited_ms) {
+void start(std::size_t size, int max_upload_kbps, bool has_net, bool logs_events, double waited_ms,
+           bool reports_elsewhere) {
   ViewerConfig config{.trackers = trackers};
   config.most_delay = Showing::kMostDelay;
   config.startup = from_ms(waited_ms);
+  config.reports_elsewhere = reports_elsewhere;
   config.transport = &kDataChannels;
   config.max_upload = limit_of(max_upload_kbps);
   Seed seed{};
