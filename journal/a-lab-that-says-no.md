@@ -60,5 +60,15 @@ It does **not** rule out an uplink that falls to 30 kbit/s, which hardly carries
 | 500036, 500042 | A page on a downlink of 1 to 2 Mbit/s with hiccups has its stream and its mesh on the line together |
 | 500049 | One quality of 2.5 Mbit/s. Two pages' HTTP streams fall ever further behind, and they never reach the mesh |
 
+The two files in `scenarios/bad-days`, with `--viewers 120` and one seed each:
+
+| | Broke promise 3 | Bad minutes; in the worst class | Mean kbit/s |
+| --- | --- | --- | --- |
+| A region returns | 0 | 1.5%; 32% | 1,221 |
+| Half of the upload vanishes | 1, in the first 12 s | 2.8%; 18% | 1,663 |
+
+**Known issues are judged by chance.** `KNOWN_ISSUE=1` bounds the first shuffle that breaks. In 2f768ab7, shuffles 0 to 7 of `hard/open/seed-2618` at 1,800 ms break promise 3 for 8, 41, 28, 23, 54, 6, 10 and 1 viewers, against a bound of 16.
+Now they are 28, 15, 39, 24, 62, 15, 5 and 5. That event is not mended.
+
 **Joiners of a crowd.** With the arena's audience tripling in 4 s at one edge of 90 Mbit/s, 9% were told to retry (three seeds), and no promise broke. The edge refused streams from 3 s into the crowd.
 It was then sending 27 Mbit/s to roots and captive viewers, and lowered the captives' rung only 2 and 5 s later. Quality should give way first. That is steering, and is not mended.
