@@ -51,7 +51,10 @@ It does **not** rule out an uplink that falls to 30 kbit/s, which hardly carries
 
 ## The baseline
 
-`sweep --edges --seed 500001 --count 60 --max-viewers 30`, before the page's rules moved to C++: **6 of 60 events broke promise 3**, with 8 violations among 1,275 viewers, and **18.5% of all minutes were bad**. The aim is none, and 3%.
+At fee46604, `sweep --edges --seed 510001 --count 100 --max-viewers 40`: **6 of 100 events broke a promise**, with 22 violations among 2,298 viewers, one of them of promise 4, and **19.4% of all minutes were bad**.
+They are seeds 510016, 510021, 510030, 510061, 510069 and 510071, and are not traced. 186 faults were left out.
+
+Earlier, `sweep --edges --seed 500001 --count 60 --max-viewers 30`, before the page's rules moved to C++: **6 of 60 events broke promise 3**, with 8 violations among 1,275 viewers, and **18.5% of all minutes were bad**. The aim is none, and 3%.
 
 | Seed | What was seen |
 | --- | --- |
