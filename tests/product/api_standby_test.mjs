@@ -21,13 +21,15 @@ const story = (name, body) =>
       return body(show, pair);
     }));
 const start = async (pair, index) => new Api((await pair.start(index, "--no-port-mapping")).control);
-// A busy etcd may not confirm a change in time, which is then to be repeated.
+const untilStored = (api, page) => until("etcd takes it", () => api.ok("PATCH", "page", page));
+
+// A starved etcd may not answer in time. Only then is a change repeated, and only once.
 async function confirmed(api, ...request) {
-  const { status, body } = await until("etcd takes it", () => api.ask(...request).then((answer) => answer.status !== 503 && answer));
-  assert.equal(status, 200);
-  return body;
+  const { status, body } = await api.ask(...request);
+  if (status === 200) return body;
+  assert.match(body.error.message, /no answer in time/);
+  return api.ok(...request);
 }
-const untilStored = (api, page) => confirmed(api, "PATCH", "page", page);
 
 describe("a pair", { concurrency: true }, () => {
   story("the standby goes on with what the primary confirmed last", async (show, pair) => {
@@ -40,8 +42,8 @@ describe("a pair", { concurrency: true }, () => {
     const receiver = await Receiver.start(show, first);
     await confirmed(first, "PUT", "poster", POSTER);
     await confirmed(first, "PUT", "stream-key", { key: KEY });
-    await Promise.all([untilStored(first, { title: "The final" }), untilStored(second, { starts_at: "2099-01-01T00:00Z" })]);
-    const page = await untilStored(first, { title: "The final, 1:0" });
+    await Promise.all([confirmed(first, "PATCH", "page", { title: "The final" }), confirmed(second, "PATCH", "page", { starts_at: "2099-01-01T00:00Z" })]);
+    const page = await confirmed(first, "PATCH", "page", { title: "The final, 1:0" });
     await primary.stop("SIGKILL");
 
     await until("the standby tells that it is on air", () => receiver.messages().some(({ type, data }) => type === "event.on_air" && data.server === `${pair.hosts[standby.index]}:7700`));
