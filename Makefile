@@ -69,6 +69,7 @@ SAVED = $(wildcard scenarios/sweep/*.toml scenarios/hard/*.toml)
 OPEN = $(wildcard scenarios/hard/open/*.toml)
 STILL_BROKEN = $(patsubst %,scenarios/hard/open/%.toml,seed-2618 seed-4324)
 SIMULATE = nice tools/simulate-all $(BUILD)/bin/mixcast-lab $(JOBS)
+SHUFFLES = nice tools/simulate-shuffles $(BUILD)/bin/mixcast-lab $(JOBS)
 simulate: simulate-large simulate-arena simulate-saved simulate-known
 
 simulate-saved: all
@@ -77,9 +78,11 @@ simulate-saved: all
 	$(SIMULATE) "--viewers 200" $(patsubst %,scenarios/%.toml,homes jitter corners scarce hd)
 
 simulate-known: all
-	KNOWN_ISSUE=1 $(SIMULATE) "--delay-ms 1800" $(STILL_BROKEN)
+	KNOWN_ISSUE=1 $(SIMULATE) "--delay-ms 1800" $(filter-out %/seed-2618.toml,$(STILL_BROKEN))
+	$(SHUFFLES) "--delay-ms 1800" scenarios/hard/open/seed-2618.toml 8
 	KNOWN_ISSUE=sometimes $(SIMULATE) "--delay-ms 1800" $(filter-out $(STILL_BROKEN),$(OPEN))
-	KNOWN_ISSUE=1 $(SIMULATE) "" $(wildcard scenarios/known/*.toml)
+	KNOWN_ISSUE=1 $(SIMULATE) "" $(filter-out %/narrow-downlinks.toml,$(wildcard scenarios/known/*.toml))
+	$(SHUFFLES) "" scenarios/known/narrow-downlinks.toml 24 30
 
 simulate-arena: all
 	KNOWN_ISSUE=sometimes MOST_PERCENT=3 $(SIMULATE) "--viewers 200" scenarios/arena.toml

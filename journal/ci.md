@@ -75,7 +75,8 @@ The count misses processes that nobody waits for, such as some of Chromium's. Al
 | The simulation of 10,000 | 32 threads beside everything; 12 threads, with all else `nice` | The second. Its threads meet every 5 ms, so one that waits for a core stops all. |
 | One clang build for sanitizers and fuzzers | | Not built. The fuzzers' build has only 534 objects, and the tests would lose g++'s sanitizers, which check the compiler that we ship with. |
 
-No test's limit, seed or workload changed.
+No test's limit or seed changed. A tmpfs is kinder than a disk, as a second reader noted, so four scripts and `OriginRestart` stay on one.
 
 **What went wrong.** Eight branches at once each rebuilt every test program, and linked the lab with LTO, before each merge. A change of `tracking/messages.h` recompiles about 750 objects,
 and nothing was merged for half an hour. Linking the lab by lld without LTO takes 0.4 s. Merging first and building main once was much quicker.
+A queue for compile slots between ccache and the compiler let a file change after it was hashed, and the cache then served a wrong object to every checkout.

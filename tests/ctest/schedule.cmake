@@ -55,6 +55,11 @@ foreach(test IN LISTS tests)
     set_tests_properties("${test}" PROPERTIES PROCESSORS ${cores} RESOURCE_GROUPS pools:${cores})
   endif()
 
+  # CI keeps folders in memory. These meet a real fsync.
+  if(name MATCHES "^product.(standby|two_server_encoder|received_input|export)$|^system.OriginRestart")
+    set_tests_properties("${test}" PROPERTIES ENVIRONMENT_MODIFICATION TMPDIR=set:/var/tmp)
+  endif()
+
   # The widest and the longest start first.
   if(name MATCHES "^product.(${longest_scripts})$")
     set_tests_properties("${test}" PROPERTIES COST 1000)
