@@ -20,5 +20,8 @@ code of its day, and names the commit. Begin with [lanes](lanes.md), [breaks](br
 | Plumbing | [CI](ci.md), [the HTTP server](http-server.md), [links](links.md), [wire](wire.md), [event loop](event-loop.md), [CPU](cpu.md), [the HTTP API](http-api.md), [a server that is behind the API](api-behind.md), [a first use of the manual](first-use.md) |
 | The lab | [checking](checking.md), [simulator](simulator.md), [real homes](true-lab.md), [sweep](sweep.md), [the last five](last-five.md), [unseen seeds](unseen-seeds.md), [fresh seeds at the end](smooth-figures.md), [tuning](tuning.md) |
 | Bugs | [each bug that was mended](bugs/README.md), [the check of the promises](checks.md), [tests that were changed](changed-tests.md) and [later](changed-tests-2.md) [ones](changed-tests-3.md) [too](changed-tests-4.md), [the last changed tests](changed-tests-5.md), [a check of edges and the new recording](checks-2.md), [a check of ladders and the export](checks-3.md), [a check of rewind and the API](checks-4.md), [the last check](checks-5.md) |
-| Correctness | [the ledger of events](event-ledger.md), [missed Ends](missed-ends.md), [the order of settings](settings-order.md), [the HTTP client](http-client.md), [WHIP's sync](whip-lip-sync.md), [what only the other server has](patching.md), [the limits of tickets](limits-of-tickets.md), [slack for pages](slack-for-pages.md); `unlanded/` has a fix that does not suffice, [the page's watchdog](page-watchdog.md) |
+| Correctness | [the ledger of events](event-ledger.md), [missed Ends](missed-ends.md), [the order of settings](settings-order.md), [the HTTP client](http-client.md), [WHIP's sync](whip-lip-sync.md), [what only the other server has](patching.md), [the limits of tickets](limits-of-tickets.md), [slack for pages](slack-for-pages.md), [the page's watchdog](page-watchdog.md) |
+| Holes and inputs | [silent partners](silent-partners.md), [only an end parts an event](only-an-end-parts-an-event.md), [connections](connections.md), [input log](input-log.md), [encoding anew](encoding-anew.md), [checking the seams](checking-the-seams.md) |
+| The page, access and reports | [one copy of the page](one-copy-of-the-page.md), [page faults](page-faults.md), [page truth](page-truth.md), [webkit](webkit.md), [slides](slides.md), [many players](many-players.md), [revocation](revocation.md), [viewers reports](viewers-reports.md) |
+| Groundwork for the arena | [path traits](path-traits.md), [a lab that says no](a-lab-that-says-no.md), [changed tests](changed-tests-6.md); `unlanded/` has designs that lost |
 | Results | [baseline](baseline.md), [measurements](measurements.md), [real machines](real-machines.md), [audit](audit.md), [second audit](audit-2.md), [rivals](rivals.md), [the first large simulations](scale.md), [spares](spares-curve.md), [simulations at full size](full-size.md), [the arena on real machines](arena-machines.md), [a million at the top](million.md), [the soak](soak.md) |
