@@ -5,6 +5,7 @@
 #include "origin/ingest/listeners.h"
 #include "origin/ingest/rtp_payload.h"
 #include "origin/ingest/socket.h"
+#include "origin/ingest/udp_spares.h"
 #include "platform/net/sender_list.h"
 
 namespace mixcast::ingest {
@@ -34,7 +35,11 @@ class UdpPublisher {
   UdpPublisher(Filter admits, Stage& stage) : admits_(std::move(admits)), stage_(stage) {}
 
   void receive(Datagram datagram) {
-    if (is_on_air(datagram.from)) return write(datagram.bytes);
+    if (is_on_air(datagram.from)) {
+      for (; !waiting_.empty(); refuse_oldest()) spares_.note_beside(waiting_.front().from, datagram.arrived);
+      last_on_air_ = datagram.arrived;
+      return write(datagram.bytes);
+    }
     if (!admits_(datagram.from)) return refuse(datagram.from, kNotListed);
     waiting_bytes_ += datagram.bytes.size();
     waiting_.push_back(std::move(datagram));
@@ -53,6 +58,11 @@ class UdpPublisher {
       return;
     }
     sender_ = waiting_.back().from;
+    if (std::exchange(spares_, {}).ran_until(sender_, last_on_air_)) {
+      // It may lag behind the publisher, so even what came after that one's end may be a repeat.
+      while (waiting_.size() > 1) take_oldest();
+      tell(fmt::format("{} ran beside the last encoder and takes over, after a gap", describe(sender_)));
+    }
     turn_ =
         stage_.claim_since(describe(sender_), std::ranges::find(waiting_, sender_, &Datagram::from)->arrived);
     while (!waiting_.empty()) is_on_air(waiting_.front().from) ? write(take_oldest().bytes) : refuse_oldest();
@@ -83,6 +93,8 @@ class UdpPublisher {
   Stage& stage_;
   std::unique_ptr<Stage::Turn> turn_;
   Address sender_;
+  Instant last_on_air_ = kLongAgo;
+  UdpSpares spares_;
   std::deque<Datagram> waiting_;  // Of other senders.
   std::size_t waiting_bytes_ = 0;
   Instant next_refusal_ = kLongAgo;
