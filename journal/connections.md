@@ -47,3 +47,6 @@ FFmpeg holds up to seven pictures, and the source waits for 1 s at most. So unde
 | Flush FFmpeg at each pause | By UDP or SRT a pause may be in the middle of a picture, and the rung would get it flawed. |
 
 The recording does not depend on it, since the export makes a short rung again from the source.
+
+**A spare is no restart.** Keeping a waiting UDP sender's first seconds made the export repeat up to 0.9 s, in silence, when that sender had run beside the first (4 of 6 runs).
+Such a sender now starts from its newest datagram. That leaves a gap of about 2 s, as before, which the export reports.
