@@ -112,6 +112,23 @@ TEST(OddEncoders, EachChunkOfASiteOfOpenGopsDecodesByItself) {
   expect_near(got, decoded(whole), std::size_t{64} * 48, 3);
 }
 
+TEST(OddEncoders, ASiteHasTheLeadingPicturesOfAnOpenGopWhoseHeaderDiffers) {
+  const Bytes whole = encoder({48}, {"eng"}, "-x264opts open-gop=1:b-adapt=0:bframes=3:keyint=24");
+  Bytes changed = whole;
+  const Bytes sps{0, 0, 1, 0x67};
+  const auto first = std::ranges::search(changed, sps);
+  ASSERT_FALSE(first.empty());
+  ++first.end()[2];  // Its level.
+  const Scratch scratch;
+  ASSERT_EQ(past::export_site(event_of({changed}), scratch / "site"), Omissions{});
+  Bytes got;
+  for (int chunk = 1; chunk <= 4; ++chunk)
+    got = join({got, decoded(contents(scratch / fmt::format("site/r0/{}.ts", chunk)))});
+  const Bytes sent = decoded(whole);
+  ASSERT_EQ(got.size(), sent.size());
+  expect_near(got, sent, std::size_t{64} * 48, 3);
+}
+
 TEST(OddEncoders, AFileShowsEachPictureInItsShapeThoughThePixelsChangeTheirs) {
   for (const std::string codec :
        {"libx264", "libx265 -x265-params log-level=none:pools=none:open-gop=0", "mpeg2video"}) {

@@ -191,9 +191,16 @@ Result<std::vector<Remake>> RemakePlanner::of_unplayable(const std::set<std::siz
     if (!is_unplayable[at]) continue;
     const PictureGroup& each = group(own[at]);
     const bool goes_on_remade = at > 0 && is_unplayable[at - 1] && each.previous == own[at - 1];
+    const bool is_unbroken = goes_on_remade && goes_on(own[at - 1], own[at]);
     if (!goes_on_remade ||
-        (each.has_keyframe && (!goes_on(own[at - 1], own[at]) || each.sample != group(own[at - 1]).sample)))
+        (each.has_keyframe && (!is_unbroken || each.sample != group(own[at - 1]).sample))) {
+      // Only the FFmpeg that has had the group before can decode the leading pictures.
+      if (is_unbroken && each.leading > 0) {
+        remakes.back().inputs.insert(own[at]);
+        remakes.back().until = each.begins();
+      }
       remakes.push_back({.from = each.begins(), .filters = "null" + reshaped, .encoder = encoder(own[at])});
+    }
     remakes.back().inputs.insert(own[at]);
     remakes.back().until = each.times.back() + 1;
   }

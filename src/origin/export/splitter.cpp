@@ -248,7 +248,12 @@ void Splitter::begin_group(const Unit& first, std::size_t video, std::optional<s
       header.assign(part.begin(), part.end());
     group.is_closed |= first.idr && nal.is_idr() && (!hevc || part[0] >> 1 < kFirstCra);
   }
-  if (header.empty() && previous && groups_[*previous].tables == tables_) {
+  // Tables may change between keyframes, as when RTMP's sound begins, while the pictures go on.
+  const auto goes_on = [&](const PictureGroup& before) {
+    return before.tables == tables_ || (!first.keyframe && before.part == first.part &&
+                                        before.tables->videos()[before.video].type == first.stream().type);
+  };
+  if (header.empty() && previous && goes_on(groups_[*previous])) {
     group.sample = groups_[*previous].sample;
   } else {
     if (header.empty())
