@@ -60,3 +60,6 @@ So this mends one way to fail, and leaves the rate. In the two others that were 
 - An edge's patience of 2.5 s saved the rest, but delays the picture after every true loss. Nothing behind a gap is of use before the next keyframe, so the 1.5 s now count from that keyframe.
 
 In the other two seeds the edge's uplink is overloaded, and it drops a stream that has fallen behind. That is still open.
+
+**The bound of 6 s on `page_ladder_mesh`'s handover was taken out again.** It failed in a full run of CI, so the cause above is not the only one.
+The test is that of 2f768ab7 again, which passed 8 of 8 runs on a quiet machine. The fault is open.
