@@ -62,6 +62,11 @@ A new encoder makes the counters jump too, and the reader calls the picture befo
 
 Sound had its own way to be encoded, inside the muxing command of a file, with a filter graph that interleaved the layouts. Files and sites now share one: an FFmpeg for each stretch of one format. That also lets a file's sound change its codec, which was refused.
 
+Intra refresh has keyframes that are no IDR pictures, so a cut of it is encoded anew. FFmpeg withholds its pictures until one sweep is complete, and the export then failed for want of them, where the release had copied them.
+Excusing the missing pictures would have left sound without a picture. The decoder now shows them as a player does, filling in (`-flags2 +showall`): 51 of 51 pictures, for 49.
+
+Stdout without `--rung` is not mended like a file. It is the one output that has the published bytes, which is what viewers got, and other programs compare it with them.
+
 ## Results
 
 | Case | Before | After |

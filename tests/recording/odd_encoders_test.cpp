@@ -70,6 +70,21 @@ TEST(OddEncoders, ACutFromOpenGopsDecodesFromItsKeyframeOn) {
       << "a .ts has the encoder's bytes";
 }
 
+TEST(OddEncoders, ACutFromIntraRefreshHasEveryPictureAndIsCleanAfterOneSweep) {
+  constexpr std::size_t kPicture = std::size_t{64} * 48;
+  const Bytes whole = encoder({48}, {"eng"}, "-x264opts intra-refresh=1:bframes=0:keyint=24");
+  const std::vector<Cut> cuts = cuts_of(whole);
+  const auto second = std::ranges::find(cuts.begin() + 1, cuts.end(), true, &Cut::keyframe);
+  const Bytes cut = bytes_of(std::span{second, cuts.end()});
+  const Bytes sent = decoded(whole);
+  const Scratch scratch;
+  EXPECT_EQ(past::export_site(event_of({cut}), scratch / "site"), Omissions{});
+  ASSERT_EQ(export_recording(event_of({cut}), scratch / "all.mp4"), Omissions{});
+  const Bytes got = decoded(contents(scratch / "all.mp4"));
+  ASSERT_EQ(got.size() / kPicture, pictures_of(cut).size());
+  expect_near(ByteView{got}.last(25 * kPicture), ByteView{sent}.last(25 * kPicture), kPicture, 3);
+}
+
 TEST(OddEncoders, AFileDecodesPastALossAndCopiesTheOtherKeyframeIntervals) {
   constexpr std::size_t kPicture = std::size_t{64} * 96;
   const Bytes whole = encoder({96}, {"eng"}, "-qp 8");

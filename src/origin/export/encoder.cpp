@@ -16,8 +16,10 @@ constexpr int kPid = 0x100;
 
 Result<Child> start_ffmpeg(const std::string& flags, const Fd& input, const Fd& output, const Fd& log) {
   Command command{.input = input.get(), .output = output.get(), .errors = log.get()};
-  std::istringstream words{"ffmpeg -nostdin -loglevel level+error -copyts -f mpegts -i pipe:0 " + flags +
-                           " pipe:1"};
+  // Without showall, it drops the pictures of intra refresh until one sweep is complete.
+  std::istringstream words{
+      "ffmpeg -nostdin -loglevel level+error -copyts -flags2 +showall -f mpegts -i pipe:0 " + flags +
+      " pipe:1"};
   for (std::string word; words >> word;) command.words.push_back(word);
   return Child::start(command);
 }
