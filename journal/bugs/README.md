@@ -541,3 +541,4 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [A stall of UDP near a keyframe costs a transcoded rung that interval (open)](udp-stall-still-costs-a-rung.md)
 - [Void tickets went on getting video at edges](void-tickets-kept-playing.md)
 - [`page_ladder_mesh` found an HTTP stream still open](ladder-mesh-test-found-a-stream.md)
+- [A UDP encoder between two others was dropped](udp-encoder-between-two-was-dropped.md)

@@ -20,7 +20,7 @@ class Transcoder;
 class Spool {
  public:
   // Where more input can wait that an End must not overtake.
-  enum class Place : std::uint8_t { kSocket, kConverter, kSpool, kTranscoder };
+  enum class Place : std::uint8_t { kSocket, kDatagrams, kConverter, kSpool, kTranscoder };
 
   explicit Spool(InputPlan plan);
   Spool(const Spool&) = delete;

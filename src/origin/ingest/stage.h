@@ -100,6 +100,8 @@ class Stage {
   // For a sender without a connection, whose first bytes came at `since`, or at a time that is not known. If
   // it had the last turn too, it goes on with the same stream.
   [[nodiscard]] std::unique_ptr<Turn> claim_since(const std::string& who, std::optional<Instant> since);
+  // Like Turn::expect_more(), but it lasts from one such sender to the next.
+  void expect_datagrams(bool wait) { spool_.expect_more(Spool::Place::kDatagrams, wait); }
   // Whether a publisher is on that need not yield.
   [[nodiscard]] bool is_taken();
   // Before claim(), for a caller that will not try again: waits until a faltering publisher speaks, has left

@@ -7,11 +7,12 @@
 #include "origin/ingest/socket.h"
 #include "origin/ingest/udp_spares.h"
 #include "platform/net/sender_list.h"
+#include "platform/os/backlog.h"
 
 namespace mixcast::ingest {
 namespace {
 
-// An encoder that restarts has another port, and begins before its predecessor is known to have gone.
+// For a publisher of another protocol to have gone.
 constexpr Duration kLongestWait = kYieldAfterSilence + kFalteringAfterSilence;
 constexpr std::size_t kMostWaitingBytes = 32 << 20;
 constexpr std::size_t kMostWaiting = 32'768;
@@ -27,7 +28,8 @@ struct Datagram {
 
 std::string describe(const Address& sender) { return "UDP from " + sender.to_string(); }
 
-// UDP has no connections: the publisher is whoever sent first, until it falls silent.
+// UDP has no connections: the publisher is whoever sent first, until it falls silent. What others send waits.
+// If the publisher is heard again, they ran beside it and are refused. Otherwise each follows in its turn.
 class UdpPublisher {
  public:
   using Filter = std::function<bool(const Address& sender)>;
@@ -35,46 +37,69 @@ class UdpPublisher {
   UdpPublisher(Filter admits, Stage& stage) : admits_(std::move(admits)), stage_(stage) {}
 
   void receive(Datagram datagram) {
-    if (is_on_air(datagram.from)) {
-      for (; !waiting_.empty(); refuse_oldest()) spares_.note_beside(waiting_.front().from, datagram.arrived);
-      last_on_air_ = datagram.arrived;
-      return write(datagram.bytes);
-    }
     if (!admits_(datagram.from)) return refuse(datagram.from, kNotListed);
+    let_successors_in(datagram.arrived);
     waiting_bytes_ += datagram.bytes.size();
     waiting_.push_back(std::move(datagram));
-    const Instant now = waiting_.back().arrived;
-    while (now - waiting_.front().arrived > kLongestWait || waiting_.size() > kMostWaiting ||
-           waiting_bytes_ > kMostWaitingBytes)
-      refuse_oldest();
+    if (is_on_air(waiting_.back().from)) return pass_on();
+    while (waiting_.size() > kMostWaiting || waiting_bytes_ > kMostWaitingBytes) refuse_oldest();
   }
 
   // After a pause of ours, the publisher's datagrams may still wait in the socket.
   void tend(bool socket_is_empty) {
+    const Instant now = host_now();
+    if (socket_is_empty) let_successors_in(is_awaited() && hurry_is_announced(STDOUT_FILENO) ? kNever : now);
     if (socket_is_empty && turn_ && turn_->silent()) turn_.reset();
-    if (waiting_.empty() || turn_ || stage_.is_taken()) {
-      while (socket_is_empty && !waiting_.empty() && host_now() - waiting_.front().arrived > kLongestWait)
-        refuse_oldest();
-      return;
-    }
-    sender_ = waiting_.back().from;
-    if (std::exchange(spares_, {}).ran_until(sender_, last_on_air_)) {
+    if (!turn_ && !waiting_.empty() && !stage_.is_taken()) hand_over();
+    while (!turn_ && !waiting_.empty() && now - waiting_.front().arrived > kLongestWait) refuse_oldest();
+  }
+
+  void expect_more(bool in_socket) { stage_.expect_datagrams(turn_ && (in_socket || is_awaited())); }
+  [[nodiscard]] bool is_on_air(const Address& from) const { return turn_ && from == sender_; }
+
+ private:
+  // Others must not put off an End, unless they may be about to take over.
+  [[nodiscard]] bool is_awaited() const {
+    return turn_ && !waiting_.empty() && (turn_->falters() || !spares_.any_ran_until(last_on_air_));
+  }
+  [[nodiscard]] auto find_successor() const {
+    return std::ranges::find_if(waiting_, [&](const Datagram& each) {
+      return !spares_.ran_until(each.from, last_on_air_) && std::ranges::count(each.bytes, kTsSyncByte) > 0;
+    });
+  }
+  // By the times of arrival, so that the silence of one that has waited is not waited for again.
+  void let_successors_in(Instant now) {
+    while (turn_ && now >= last_on_air_ + kYieldAfterSilence && find_successor() != waiting_.end())
+      hand_over();
+  }
+  void hand_over() {
+    turn_.reset();
+    const auto successor = find_successor();
+    sender_ = successor != waiting_.end() ? successor->from : waiting_.back().from;
+    if (spares_.ran_until(sender_, last_on_air_)) {
       // It may lag behind the publisher, so even what came after that one's end may be a repeat.
       while (waiting_.size() > 1) take_oldest();
       tell(fmt::format("{} ran beside the last encoder and takes over, after a gap", describe(sender_)));
     }
+    spares_.forget(sender_);
     turn_ =
         stage_.claim_since(describe(sender_), std::ranges::find(waiting_, sender_, &Datagram::from)->arrived);
-    while (!waiting_.empty()) is_on_air(waiting_.front().from) ? write(take_oldest().bytes) : refuse_oldest();
+    if (turn_) pass_on();
   }
-
-  // Others must not put off an End, unless they are about to take over.
-  void expect_more(bool waits) {
-    if (turn_) turn_->expect_more(waits || (!waiting_.empty() && turn_->falters()));
+  // Up to the publisher's last datagram.
+  void pass_on() {
+    for (auto left = std::ranges::count(waiting_, sender_, &Datagram::from); left > 0;) {
+      const Datagram oldest = take_oldest();
+      if (oldest.from == sender_) {
+        --left;
+        last_on_air_ = oldest.arrived;
+        write(oldest.bytes);
+      } else {
+        spares_.note_beside(oldest.from, oldest.arrived);
+        refuse(oldest.from, kTaken);
+      }
+    }
   }
-  [[nodiscard]] bool is_on_air(const Address& from) const { return turn_ && from == sender_; }
-
- private:
   void write(ByteView bytes) { turn_->write(turn_->is_in_mid_packet() ? bytes : without_rtp_header(bytes)); }
   Datagram take_oldest() {
     Datagram oldest = std::move(waiting_.front());
