@@ -73,6 +73,7 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [A page that fell back and returned used up its own ticket](fallback-uses-up-ticket.md)
 - [`/healthz` and the advice said false things](false-statuses.md)
 - [A joiner gave up its keyframe, a short buffer never caught up, and a segment was never ordered](fetcher-gives-up.md)
+- [A file that changed its size lost every later picture](file-got-stale-parameter-sets.md)
 - [A file with open GOPs gave joiners no picture](file-open-gop.md)
 - [A file played twice after a crash of mixcast-ingest](file-plays-twice.md)
 - [A read error in a file ended the event](file-read-error-ends-event.md)
@@ -121,6 +122,7 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [A keyframe was parted from its tables, and a pair lost a second of input](keyframe-parted-from-its-tables.md)
 - [At a constant rate, playback began without the tables](keyframe-without-tables.md)
 - [Forged knocks made any viewer ask its trackers twelve times a second](knocks-in-the-origins-name.md)
+- [After a liar, a lane began too late](lane-after-a-liar-began-too-late.md)
 - [Two packets from one member stopped all lanes of its receivers](lanes-from-a-made-up-number.md)
 - [One event's end ended the next, and a viewer that woke gave up](last-end-ends-next.md)
 - [A killed origin's last frames reached nobody, and players waited for a keyframe](last-push-lost.md)
@@ -143,6 +145,7 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [After a long cut a viewer skipped what it was owed](long-cut-skips.md)
 - [A long kept stretch moved later events' numbers](long-kept-stretch-moved-numbers.md)
 - [With rare keyframes a takeover stopped the picture for 9 s](long-keyframe-interval-takeover.md)
+- [Viewers took their neighbors' losses for a fight over their own uplink](loss-of-others-passed-for-ours.md)
 - [Servers deposed each other by turns over a line that lost half its packets](lossy-link-flapped.md)
 - [On a pair, a lost end note merged two events](lost-end-merges-a-pairs-events.md)
 - [Lost kept input left a silent hole](lost-kept-input-exports-well.md)
@@ -159,6 +162,7 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [A prune deleted the next day's show, and kept the older one](next-days-show-pruned.md)
 - [A new encoder's input passed for a backlog](next-encoder-dated-old.md)
 - [The next event's export failed if only one server was started for it](next-event-marked.md)
+- [Match 1's export ended with frames of match 2](next-match-ended-the-last.md)
 - [A standby that was stopped while it waited to part had not ended the event](not-ended-while-parting.md)
 - [Numbers fell on a new machine, and two lone origins used the same ones](numbers-fell-or-came-twice.md)
 - [Flags took "nan", and 010 for eight](numbers-that-are-not-decimal.md)
@@ -172,6 +176,7 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [The end of one server's input closed that of a standby which was away, or had a hiccup](one-input-closed-the-other.md)
 - [One late echo makes a browser think its uplink narrow](one-late-echo-cuts-a-browsers-uplink.md)
 - [An altered viewer can use one ticket once at each tracker](one-ticket-at-each-tracker.md)
+- [One ticket served a viewer on the mesh and another by HTTP](one-ticket-by-mesh-and-http.md)
 - [One ticket admitted fifty addresses](one-ticket-many-addresses.md)
 - [With open GOPs, browsers had no picture and the control room stayed green](open-gop-stays-green.md)
 - [An origin's death today failed the export of last week's event](open-term-failed-an-earlier-event.md)
@@ -184,7 +189,9 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [Two dozen sites could keep every viewer from the origin](origins-links-filled.md)
 - [A viewer had over 20 neighbors](over-twenty-neighbors.md)
 - [What a cut-off origin published after End became an event](overrun-became-an-event.md)
+- [An encoder that ran on failed the next match's export](overrun-displaced-the-next-match.md)
 - [An End that only etcd had was stored inside a later show](owed-end-split-a-later-show.md)
+- [A fan's own upload cost the page its place](own-upload-cost-the-place.md)
 - [Packets that only the dead origin had were missing from an export that succeeded](packets-lost-at-a-takeover.md)
 - [The page took one server's word for the end](page-believed-one-server.md)
 - [Being offline stopped the page for good, and the safety net could fill its memory](page-dead-ends.md)
@@ -232,6 +239,7 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [RTMP turned some surround sound into garbage](rtmp-garbles-sound.md)
 - [RTMP lost the end of a stalled stream](rtmp-tail-lost.md)
 - [A rehearsal and a show with the same video became one event](same-video-merges-events.md)
+- [Four reproductions no longer reached their trigger, and one test failed under load](scripts-that-missed-their-trigger.md)
 - [After a takeover, an export deleted seconds of a loop's sound](seam-deleted-a-loops-sound.md)
 - [While a tracker was down, two unaltered viewers played on one ticket](seat-shared-beside-a-dead-tracker.md)
 - [A refused second start closed the running show's port](second-start-closes-port.md)
@@ -268,6 +276,8 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [The standby scenario reported one break of promise 1](standby-scenario-breaks-once.md)
 - [Frames that only the standby got were thrown away](standbys-frames-thrown-away.md)
 - [One neighbor's statuses silenced the origin](statuses-silence-origin.md)
+- [A step down was planned anew after it had cut the old rung](step-down-was-planned-twice.md)
+- [Rewind has segments that no server announced](stored-and-never-announced.md)
 - [Story tests passed by luck](stories-passed-by-luck.md)
 - [At a restart a stranger could move the clock by a day](stranger-moves-clock.md)
 - [After a lone show in lower numbers, an export succeeded with half of the show before](stray-show-hid-a-hole.md)
@@ -279,6 +289,7 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [The picture stopped for over 3 s when etcd's leader died with the origin](takeover-with-etcds-leader.md)
 - [A server took a term below that of its own copies](term-below-its-copies.md)
 - [With three servers, a replaced origin went on publishing through the third](third-server-kept-old-origin-going.md)
+- [A replaced key, a paid run and an event's id passed for want of a marker](three-doubts-passed-in-silence.md)
 - [One ticket was any number of seats](ticket-spellings.md)
 - [Local times that reached over an end hid a lost part](times-across-an-end-hid-a-hole.md)
 - [After a move to a new folder, times counted from the move without a word](times-count-from-a-move.md)
