@@ -71,19 +71,24 @@ std::optional<ChunkMark> Chunker::mark(const Segment& segment) {
   const Moment before = end_;
   const Content content = read(segment);
   const bool takes_over = is_new_term(std::exchange(last_id_, segment.id).value_or(segment.id), segment.id);
-  if (takes_over && segment.born - before.born > kLongestStep) {
-    unseen_ += segment.born - before.born;
-    skipped_ = true;
-  }
+  if (takes_over && segment.born - before.born > kLongestStep) unseen_ += segment.born - before.born;
   // Before a keyframe a break costs no picture.
   const bool may_wait = content.step == Step::kSlide || !segment.keyframe;
   const bool silent = segment.born - before.born > (may_wait ? kLongestSilence : kLongestStep);
-  const bool breaks = content.step == Step::kJump || silent ||
-                      (segment.keyframe && (skipped_ || tracks_ != reader_.tables().streams()));
   const Moment now{segment.born, content.time};
+  const bool overruns = content.step == Step::kStill && open_ && raises_target(open_->length_until(now)) &&
+                        !raises_target(open_->length_until(before));
+  const bool breaks =
+      content.step == Step::kJump || content.follows_skip || silent ||
+      (segment.keyframe && (unseen_ > 0s || overruns || tracks_ != reader_.tables().streams()));
   const Duration length = open_ ? open_->length_until(breaks ? before : now) : 0s;
   const bool is_full = segment.keyframe && length >= shortest_chunk(now);
-  if (open_ ? !breaks && !is_full : !segment.keyframe) return std::nullopt;
+  if (open_ && !breaks && !is_full) return std::nullopt;
+  if (!open_ && !segment.keyframe) {
+    // A rung's empty version carries no mark, so the end of a chunk is repeated until the next one begins.
+    const bool has_ended = !marks_.empty() && !marks_.rbegin()->second.begins;
+    return has_ended ? std::optional{marks_.rbegin()->second} : std::nullopt;
+  }
 
   const ChunkMark mark = next_mark(segment.born, length, breaks || !open_, segment.keyframe);
   marks_[segment.id] = mark;
@@ -91,7 +96,6 @@ std::optional<ChunkMark> Chunker::mark(const Segment& segment) {
   open_ = segment.keyframe ? std::optional{now} : std::nullopt;
   if (segment.keyframe) {
     tracks_ = reader_.tables().streams();
-    skipped_ = false;
     unseen_ = {};
   }
   return mark;
@@ -118,11 +122,18 @@ Duration Chunker::shortest_chunk(const Moment& keyframe) {
                                                                                   : kShortestChunk;
 }
 
+bool Chunker::raises_target(Duration length) const {
+  return target_duration_for(length) >
+         std::max<Duration>(marks_.rbegin()->second.target_s * 1s, kLeastTarget);
+}
+
 Chunker::Content Chunker::read(const Segment& segment) {
   Content content;
+  at_seam_ |= segment.source && std::exchange(take_, segment.source.take) != segment.source.take;
   for (const TsPacket packet : ts_packets(segment.media)) {
     const PacketReading& reading = reader_.add(packet);
     if (packet.pid() != reader_.video_pid() || packet.payload().empty()) continue;
+    at_seam_ |= packet.announces_break();
     for (const AccessUnit& picture : reading.begun) {
       content.time = content.time.value_or(picture.time);
       end_.time = picture.time + picture.duration;
@@ -131,7 +142,7 @@ Chunker::Content Chunker::read(const Segment& segment) {
     }
   }
   end_.born = segment.born + kFrame;
-  skipped_ |= skips_.follows_skip(segment);
+  content.follows_skip = skips_.follows_skip(segment);
   if (tracks_.empty()) tracks_ = reader_.tables().streams();
   return content;
 }
@@ -142,13 +153,14 @@ Chunker::Step Chunker::note_picture(const Segment& segment, const AccessUnit& pi
   const Duration usual = std::exchange(last_step_, step);
   pauses_.push_back(segment.born - std::exchange(picture_born_, segment.born));
   if (pauses_.size() > kMostHeldPictures) pauses_.pop_front();
-  if (!picture.jumps && step <= kLongestStep) return Step::kUsual;
+  if (std::exchange(at_seam_, false) && step - pauses_.back() > kShortestChunk) return Step::kJump;
+  if (!picture.jumps && step <= kLongestStep) return step > 2 * usual ? Step::kStill : Step::kUsual;
   const auto agrees = [&](Duration pause) { return std::chrono::abs(step - pause) < 1s; };
   // The pause may also be yet to come. But another encoder would begin with a keyframe.
   const bool goes_on = !segment.keyframe && step <= kLongestSilence;
   const bool stood_still = step > 0s && !follows_gap && (goes_on || std::ranges::any_of(pauses_, agrees));
   if (!stood_still) return Step::kJump;
-  return step > 2 * usual ? Step::kUsual : Step::kSlide;
+  return step > 2 * usual ? Step::kStill : Step::kSlide;
 }
 
 ChunkMark Chunker::next_mark(EventTime born, Duration length, bool after_break, bool begins) const {

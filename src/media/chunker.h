@@ -40,13 +40,15 @@ class Chunker {
  private:
   // From one picture to the next.
   enum class Step {
-    kUsual,  // Or long, for once.
+    kUsual,
+    kStill,  // Long, for once.
     kSlide,  // Long, like the one before.
     kJump,   // Of the timestamps, as when an encoder has reconnected.
   };
   struct Content {
     std::optional<std::int64_t> time;  // Of the first picture that begins in the segment.
     Step step = Step::kUsual;
+    bool follows_skip = false;
   };
   struct Moment {
     EventTime born;
@@ -56,6 +58,7 @@ class Chunker {
   };
 
   [[nodiscard]] Duration shortest_chunk(const Moment& keyframe);
+  [[nodiscard]] bool raises_target(Duration length) const;
   [[nodiscard]] Content read(const Segment& segment);
   [[nodiscard]] Step note_picture(const Segment& segment, const AccessUnit& picture, bool follows_gap);
   [[nodiscard]] ChunkMark next_mark(EventTime born, Duration length, bool after_break, bool begins) const;
@@ -65,7 +68,6 @@ class Chunker {
   std::map<SegmentId, ChunkMark> marks_;  // The latest.
   std::optional<Moment> open_;            // Where the current chunk has begun.
   std::vector<ElementaryStream> tracks_;  // As players know them.
-  bool skipped_ = false;                  // Since the last keyframe.
   std::optional<SegmentId> last_id_;
   Duration unseen_{};  // Before a takeover. The predecessor may have numbered chunks in it.
   Moment last_keyframe_;
@@ -76,6 +78,8 @@ class Chunker {
   EventTime picture_born_;
   std::deque<Duration> pauses_;  // In births, before each of the latest pictures.
   Duration last_step_{};
+  TakeId take_{};
+  bool at_seam_ = false;  // The next picture's timestamps may have another start.
 };
 
 }  // namespace mixcast

@@ -11,6 +11,8 @@ constexpr std::int64_t kPatience = kTsTicksPerSecond;  // Muxers gather up to 0.
 // A track that is further behind runs by another clock.
 constexpr std::int64_t kLongestFill = StreamTimeline::kMostStepAhead + kPatience;
 
+constexpr std::int64_t kTimestampMask = (std::int64_t{1} << 33) - 1;
+
 // After so many, it is only the audio that has another clock.
 constexpr int kMostStrays = 8;
 
@@ -24,14 +26,21 @@ bool is_filled(const ElementaryStream& stream) {
 }
 
 // The encoder's packets keep their counters, so that servers agree again whatever each has added.
-void announce_counter_of(const TsPacket& next, Bytes& out) {
+void announce_counter(int pid, int next, Bytes& out) {
   out.resize(out.size() + kTsPacketBytes);
   std::uint8_t* packet = &out[out.size() - kTsPacketBytes];
   ts_init(packet);
-  ts_set_pid(packet, next.pid());
-  ts_set_cc(packet, (next.counter() + 15) % 16);
+  ts_set_pid(packet, pid);
+  ts_set_cc(packet, (next + 15) % 16);
   ts_set_adaptation(packet, kTsPacketBytes - TS_HEADER_SIZE - 1);
   tsaf_set_discontinuity(packet);
+}
+
+int packets_of(const PesPacket& pes) {
+  Bytes bytes;
+  int counter = 0;
+  append_pes(bytes, 0, counter, pes);
+  return static_cast<int>(bytes.size() / kTsPacketBytes);
 }
 
 }  // namespace
@@ -70,7 +79,9 @@ SilenceFiller::Track& SilenceFiller::track_of(const ElementaryStream& stream) {
 
 void SilenceFiller::note_picture(const AccessUnit& picture, Bytes& out) {
   for (auto& [pid, track] : tracks_) {
-    if (picture.jumps) track.next_pts = track.quiet_since = std::nullopt;
+    if (!picture.jumps) continue;
+    track.next_pts = track.quiet_since = std::nullopt;
+    track.has_sounded = false;
   }
   for (const ElementaryStream& stream : reader_.tables().streams()) {
     if (!is_filled(stream)) continue;
@@ -101,28 +112,37 @@ void SilenceFiller::pass_audio(const TsPacket& packet, const PacketReading& read
   }
   if (!packet.payload().empty()) {
     if (track.filling && track.next_pts && packet.dts()) fill(packet.pid(), *packet.dts(), out);
-    if (std::exchange(track.is_out_of_count, false)) announce_counter_of(packet, out);
+    if (std::exchange(track.is_out_of_count, false)) announce_counter(packet.pid(), packet.counter(), out);
     track.filling = false;
     track.quiet_since.reset();
   }
   for (const AccessUnit& frame : reading.finished) {
     if (auto silence = silence_like(*reading.track, frame.bytes)) track.silence = std::move(*silence);
     track.next_pts = frame.pts + length_of_sound(*reading.track, frame);
+    track.has_sounded = true;
   }
   if (!packet.payload().empty()) track.counter = (packet.counter() + 1) % 16;
   out.insert(out.end(), packet.bytes().begin(), packet.bytes().end());
   if (track.is_out_of_count) ts_set_cc(&out[out.size() - kTsPacketBytes], (track.counter + 15) % 16);
 }
 
+// With no audio to go on from, its timestamps are multiples of a frame's length, and its counters follow from
+// them. So servers add the same bytes to a silent stream, whenever they have joined.
 void SilenceFiller::fill(int pid, std::int64_t until, Bytes& out) {
   Track& track = tracks_[pid];
   std::int64_t& pts = *track.next_pts;
   if (ticks_between(pts, until) > kLongestFill) return;
   const auto& [frame, length] = track.silence;
-  for (; 2 * ticks_between(pts, until) >= length; pts += length) {
+  for (;; pts += length) {
+    const std::int64_t place = ((pts + length / 2) & kTimestampMask) / length;
+    if (!track.has_sounded) pts = place * length;
+    if (2 * ticks_between(pts, until) < length) return;
+    const PesPacket pes{PesPacket::kAudioStream, {{{pts, pts}}}, frame};
+    const int counter = track.has_sounded ? track.counter : static_cast<int>(place * packets_of(pes) % 16);
+    if (std::exchange(track.counter, counter) != counter) announce_counter(pid, counter, out);
     track.is_out_of_count = true;
     track.filling = true;
-    append_pes(out, pid, track.counter, {PesPacket::kAudioStream, {{{pts, pts}}}, frame});
+    append_pes(out, pid, track.counter, pes);
   }
 }
 

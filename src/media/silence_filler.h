@@ -23,6 +23,7 @@ class SilenceFiller {
     Silence silence;  // Like its latest frame.
     std::optional<std::int64_t> next_pts;
     std::optional<std::int64_t> quiet_since;  // The DTS of the first picture after its latest packet.
+    bool has_sounded = false;                 // next_pts goes on from a frame of its own.
     bool filling = false;
     bool dropping = false;  // Its current PES packet.
     int strays =

@@ -47,6 +47,10 @@ class Playlists {
     double length = 0;
     for (ListedChunk& chunk : chunks) {
       EXPECT_LE(std::round(chunk.seconds), std::exchange(chunk.target, 0));
+      // A joiner's first second lacks the silence for the time before, and so has other digests.
+      EXPECT_TRUE(*bytes_.try_emplace(chunk.name, server.chunk(chunk.name)).first->second ==
+                  *server.chunk(chunk.name));
+      chunk.name.resize(chunk.name.find_first_of("_."));
       EXPECT_EQ(seen_.try_emplace(chunk.sequence, chunk).first->second, chunk);
       length += chunk.seconds;
     }
@@ -58,6 +62,7 @@ class Playlists {
 
  private:
   std::map<std::int64_t, ListedChunk> seen_;
+  std::map<std::string, std::shared_ptr<const std::string>> bytes_;  // By name.
   std::map<const Hls*, std::int64_t> first_;
   std::map<const Hls*, ListedChunk> front_;  // As it was listed when it came to the front.
 };

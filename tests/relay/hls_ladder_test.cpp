@@ -20,7 +20,7 @@ TEST(HlsLadder, ARungWhoseVersionOfASwitchPointIsEmptyIsCutThereToo) {
   hls.set_ladder({{"high"}, {"low"}});
   for (std::uint32_t id = 2; id < 12; ++id) {
     Segment segment{.id = id, .born = EventTime{id * 500ms}, .keyframe = id % 2 == 0};
-    if (!segment.keyframe) segment.media = frame(1, true);
+    if (!segment.keyframe) segment.media = frame(2, true);
     hls.add({}, piece_of(2, segment));
     segment.media = frame(2, segment.keyframe);
     if (segment.keyframe) append_chunk_mark(segment.media, {.sequence = id / 2, .previous_ms = 1000});

@@ -123,7 +123,8 @@ TEST(Hls, ATakeoverThatGoesOnWithTheNextPictureCostsNone) {
     next.id += id < 2 ? 0 : kTermSpan;
     hls.add(next);
   }
-  EXPECT_EQ(hls.chunk("0.ts")->size(), 4 * 188);
+  EXPECT_EQ(hls.listed().at(0).first, 0);
+  EXPECT_EQ(hls.listed().at(0).media->size(), 4 * 188);
 }
 
 TEST(Hls, EachChunkBeginsWithTheTablesAlsoIfTheyComeOnATimer) {
@@ -132,11 +133,12 @@ TEST(Hls, EachChunkBeginsWithTheTablesAlsoIfTheyComeOnATimer) {
   const std::vector<Bytes> media{frame(2, true), join({tables(), frame(1)}), keyframe(2), frame(1)};
   for (SegmentId id = 0; id < 4; ++id) hls.add({id, EventTime{id * 500ms}, id % 2 == 0, 0, media[id]});
   hls.end();
-  const auto chunk = [&](const char* name) {
-    return Bytes{hls.chunk(name)->begin(), hls.chunk(name)->end()};
+  const auto chunk = [&](std::size_t place) {
+    const auto bytes = hls.chunk(hls.listed().at(place).name);
+    return Bytes{bytes->begin(), bytes->end()};
   };
-  EXPECT_EQ(chunk("0.ts"), join({tables(), media[0], media[1]}));
-  EXPECT_EQ(chunk("2.ts"), join({media[2], media[3]}));
+  EXPECT_EQ(chunk(0), join({tables(), media[0], media[1]}));
+  EXPECT_EQ(chunk(1), join({media[2], media[3]}));
 }
 
 TEST(Hls, TheWindowSlidesAndCountsWhatHasLeftIt) {

@@ -29,8 +29,8 @@ class EventsAtAServer : public ::testing::Test {
   // Each is a chunk, and none is too old for a stream.
   void play(SegmentId from, SegmentId to) {
     for (SegmentId id = from; id < to; ++id) {
-      const Segment segment{id, EventTime{host_now().time_since_epoch() + id * 1s}, true, 188,
-                            frame(1, true)};
+      Segment segment{id, EventTime{host_now().time_since_epoch() + id * 1s}, true, 188, frame(1, true)};
+      segment.media[3] += id % 16;  // Or it would pass for a packet that was sent twice.
       site.add(host_now(), Body::sign({real_crypto(), key.channel}, key,
                                       {.id = id, .size = 188, .keyframe = true}, segment, {}));
       site.show(Played{marked(origin, segment)});
@@ -76,6 +76,21 @@ TEST_F(EventsAtAServer, HlsOutlastsARestartButNotAnEndThatTheEdgeHasMissed) {
   EXPECT_EQ(hls("/104.ts"), 200);
   site.describe({.event = 2});
   EXPECT_EQ(hls("/104.ts"), 404);
+  play(200, 206);
+  EXPECT_EQ(hls("/live.m3u8"), 200);
+}
+
+TEST_F(EventsAtAServer, APlaylistDoesNotSayEndedOnceTheNextEventIsOpen) {
+  announce({.first_segment = 100});
+  site.describe({.event = 1});
+  play(100, 106);
+  announce({.first_segment = 100, .end = 106});
+  site.show(Ended{});
+  ASSERT_THAT(site.serve_hls({.path = "/live.m3u8"}).body, ::testing::HasSubstr("ENDLIST"));
+  site.describe({.event = 2});
+  EXPECT_EQ(hls("/live.m3u8"), 503);
+  EXPECT_EQ(hls("/104.ts"), 200);
+  announce({.first_segment = 200});
   play(200, 206);
   EXPECT_EQ(hls("/live.m3u8"), 200);
 }

@@ -1,5 +1,6 @@
 #include "edge/http/hls.h"
 
+#include "base/crypto/hex.h"
 #include "edge/http/hls_master.h"
 
 namespace mixcast {
@@ -14,6 +15,11 @@ constexpr Duration kPicturesLeeway = 250ms;
 constexpr std::size_t kChunksToLend = 4;
 // An End and the next Begin take longer.
 constexpr Duration kShortestLeap = 3s;
+constexpr std::size_t kDigestDigits = 12;
+
+ByteView bytes_of(const std::string& media) {
+  return {reinterpret_cast<const std::uint8_t*>(media.data()), media.size()};
+}
 
 }  // namespace
 
@@ -33,6 +39,9 @@ void Hls::add(const Segment& segment) {
   cues_.add(segment.media);
   has_had_captions_ = has_had_captions_ || has_captions(segment.media);
   const Bytes media = filler_.pass(with_audio);
+  // Servers may have had more or less of a term before its successor's segments.
+  is_verbatim_ = is_verbatim_ && media == segment.media && open_ &&
+                 (segment.id == open_->first || segment.id == last_id_ + 1);
   if (open_) append(media);
   count_pictures(segment.media);
   if (!skips_.is_undecided()) last_born_ = segment.born;
@@ -80,6 +89,15 @@ void Hls::go_on_with(const Hls& other) {
   if (other.has_ended_) playlist_.end();
 }
 
+const HlsChunk* Hls::counterpart_of(std::string_view name) const {
+  const auto plain = [](std::string_view full) {
+    const std::size_t digest = full.find_first_not_of("0123456789");
+    std::string text{full};
+    return digest != text.npos && text[digest] == '_' ? text.erase(digest, 1 + kDigestDigits) : text;
+  };
+  return playlist_.find_if([&](const HlsChunk& chunk) { return plain(chunk.name) == plain(name); });
+}
+
 std::optional<HlsChunk> Hls::lend(SegmentId first) const {
   const auto found = std::ranges::find(latest_, first, &HlsChunk::first);
   if (found == latest_.end()) return std::nullopt;
@@ -116,7 +134,10 @@ void Hls::begin(const Segment& first) {
                    .mark = *first.chunk,
                    .follows_skip = std::exchange(broken_, false),
                    .first = first.id};
+  // Players begin their timeline anew there, and need no silence for the time before.
+  if (first.chunk->discontinuities != mark_.discontinuities) filler_.skip();
   mark_ = *first.chunk;
+  is_verbatim_ = true;
   has_leapt_ = false;
   first_born_ = first.born;
   cues_.begin_chunk();
@@ -127,6 +148,7 @@ void Hls::append(ByteView media) {
     open_->media->append(reinterpret_cast<const char*>(bytes.data()), bytes.size());
   };
   if (announced_.tables().streams() == tables_.tables().streams()) return keep(media);
+  is_verbatim_ = false;
   for (const TsPacket packet : ts_packets(media)) {
     const ElementaryStream* known = announced_.tables().find(packet.pid());
     const ElementaryStream* current = tables_.tables().find(packet.pid());
@@ -138,9 +160,10 @@ void Hls::finish(Duration length) {
   if (!open_) return;
   // Only now, since the first chunk's tables may come after its keyframe.
   std::string& media = *open_->media;
-  const Bytes tables =
-      announced_.lacked_by({reinterpret_cast<const std::uint8_t*>(media.data()), media.size()});
+  const Bytes tables = announced_.lacked_by(bytes_of(media));
   media.insert(media.begin(), tables.begin(), tables.end());
+  if (!is_verbatim_ || !tables.empty())
+    open_->name.insert(open_->name.rfind('.'), "_" + sha256_hex(bytes_of(media)).substr(0, kDigestDigits));
   open_->length = length;
   if (cues_.has_track()) open_->date = first_born_;
   open_->ranges = cues_.finish_chunk(first_born_, length);

@@ -13,7 +13,8 @@ namespace mixcast {
 //
 // Played segments are MPEG-TS already, so a chunk is just the segments from one of the origin's ChunkMarks to
 // the next, behind the tables if it does not begin with them. It is named for its first segment, so no name
-// ever comes twice.
+// ever comes twice. If it is anything but one run of the origin's bytes, it may depend on what this server
+// saw before. Its name then has a digest too, so a name stands for the same bytes at all servers.
 class Hls {
  public:
   Hls() = default;
@@ -47,6 +48,8 @@ class Hls {
   [[nodiscard]] Duration listed_length() const { return playlist_.listed_length(); }
   // Null if it is not in the window.
   [[nodiscard]] const HlsChunk* find(std::string_view name) const { return playlist_.find(name); }
+  // The chunk that this server has where another one has that name. Null if there is none.
+  [[nodiscard]] const HlsChunk* counterpart_of(std::string_view name) const;
   [[nodiscard]] std::shared_ptr<const std::string> chunk(std::string_view name) const {
     return find(name) != nullptr ? find(name)->media : nullptr;
   }
@@ -71,6 +74,7 @@ class Hls {
   std::optional<SegmentId> borrowed_;  // Where the last chunk from go_on_with() begins.
   ChunkMark mark_;                     // Of the latest chunk.
   bool has_leapt_ = false;             // Since that began.
+  bool is_verbatim_ = true;            // The open chunk.
   bool has_ended_ = false;
   std::optional<std::int64_t> last_dts_;
   Duration last_step_{};

@@ -62,8 +62,7 @@ std::vector<HlsChunk> HlsPlaylist::listed() const {
 }
 
 const HlsChunk* HlsPlaylist::find(std::string_view name) const {
-  const auto found = std::ranges::find(chunks_, name, &Entry::name);
-  return found == chunks_.end() ? nullptr : &*found;
+  return find_if([&](const HlsChunk& chunk) { return chunk.name == name; });
 }
 
 bool HlsPlaylist::is_left_behind(const ChunkMark& next) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <memory>
 #include <optional>
@@ -62,6 +63,10 @@ class HlsPlaylist {
   [[nodiscard]] std::vector<HlsChunk> listed() const;
   // Null if it is not kept.
   [[nodiscard]] const HlsChunk* find(std::string_view name) const;
+  [[nodiscard]] const HlsChunk* find_if(const auto& fits) const {
+    const auto found = std::ranges::find_if(chunks_, fits);
+    return found == chunks_.end() ? nullptr : &*found;
+  }
 
  private:
   struct Entry : HlsChunk {

@@ -136,8 +136,11 @@ const Hls* HlsSite::stream_at(std::string_view path) const {
 http::Response HlsSite::serve(Instant now, std::string_view name, const http::Request& request) {
   if (file_of(name) == kHlsPlaylistName) return serve_playlist(now, name, request);
   const auto chunk = stream_at(name) == &hls_ ? hls_.chunk(name) : ladder_.chunk(name);
-  if (chunk == nullptr) return http::not_found();
-  return {.type = "video/mp2t", .shared_body = http::SharedBody{*chunk, chunk}};
+  if (chunk != nullptr) return {.type = "video/mp2t", .shared_body = http::SharedBody{*chunk, chunk}};
+  // Behind one host name, the playlist may have been another server's.
+  const HlsChunk* own = stream_at(name) != nullptr ? stream_at(name)->counterpart_of(file_of(name)) : nullptr;
+  if (own == nullptr || own->name == file_of(name)) return http::not_found();
+  return {.status = 302, .location = own->name};
 }
 
 http::Response HlsSite::serve_playlist(Instant now, std::string_view name, const http::Request& request) {

@@ -27,7 +27,7 @@ struct PageDetails {
   SharedPoster poster;
   // For edges: that of `broadcast --web`, if it serves the past.
   std::uint16_t past_port = 0;
-  std::uint32_t event = 0;  // For edges too: the API's id.
+  std::uint32_t event = 0;  // The API's id.
 
   bool operator==(const PageDetails&) const = default;
 };

@@ -92,8 +92,11 @@ void PageSite::set_outage(Outage outage) {
 }
 
 void PageSite::describe(const PageDetails& details) {
+  const bool has_moved_on = event_id_ != 0 && details.event > event_id_ && event_;
+  // The next event has no beacon until a primary is elected.
+  hls_is_stale_ = hls_is_stale_ || (has_moved_on && has_seen_end());
   // To an edge that has missed the End, the beacons show only a restart. Its streams' video has expired.
-  if (event_id_ != 0 && details.event > event_id_ && event_ && !has_seen_end()) {
+  if (has_moved_on && !has_seen_end()) {
     restart_hls();
     tell_hls(*event_);
   }

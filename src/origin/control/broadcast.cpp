@@ -187,9 +187,10 @@ class Director {
   // Of two servers with the same settings, the one that acts knows better whether the event has begun.
   void pass_on_settings(Tracker& tracker, bool acts) {
     const auto now = controls_.store->now();
-    page_.describe(now->page);
     PageDetails shown = now->page;
-    shown.event = event_number();
+    // A server may have to stay in its event, for a partner, while the next one is open.
+    shown.event = event_number() + (station_.is_behind() ? 1 : 0);
+    page_.describe(shown);
     if (page_.has_begun()) shown.starts_at.clear();
     if (options_.page.past.window > 0s && options_.page.web.listen) shown.past_port = page_.port();
     // Until etcd has been read, they may come from an old disk.

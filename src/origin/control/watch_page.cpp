@@ -116,7 +116,11 @@ struct WatchPage::Site {
     for (const ViewerEvent& event : events) page.show(event);
   }
 
-  void describe() { page.describe({details.title, begun ? "" : details.starts_at, details.poster}); }
+  void describe() {
+    PageDetails shown = details;
+    if (begun) shown.starts_at.clear();
+    page.describe(shown);
+  }
 
   void note(const News& news) {
     if (news.on_air) on_air_at = host_now();
