@@ -115,6 +115,14 @@ TEST_F(HttpStream, WaitsForAKeyframeIfTheNewestIsOld) {
   EXPECT_THAT(client->segments, ElementsAre(1020, 1021));
 }
 
+TEST_F(HttpStream, NorDoesItStartWithAnOldKeyframeThatComesLateAfterAnOutage) {
+  const auto client = open();
+  const Segment old{.born = time() - 4s, .media = Bytes(188)};
+  site_.add(now_, Body::sign(kChannel, kKey, {.id = 8, .size = 188, .keyframe = true}, old, {}));
+  add({9, 10, 11});
+  EXPECT_THAT(client->segments, ElementsAre(10, 11));
+}
+
 TEST_F(HttpStream, ResumesFromANumberThatItHoldsOrAwaits) {
   add({8, 9, 10, 11});
   EXPECT_THAT(open("from=9")->segments, ElementsAre(9, 10, 11));

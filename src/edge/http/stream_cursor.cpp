@@ -14,6 +14,12 @@ Cursor Cursor::awaiting(SegmentId next, Rung rung) {
   return cursor;
 }
 
+Cursor Cursor::joining(const Window& window, EventTime time, Duration most_age) {
+  Cursor cursor{window.start(time, most_age)};
+  cursor.earliest_ = time - kOldestStart;
+  return cursor;
+}
+
 const Window::Entry* Cursor::take(Instant now, const Windows& windows, Rung wanted) {
   if (const Window::Entry* first = awaits_ ? windows[*rung_].find(next_) : nullptr;
       first && first->id > next_)
@@ -29,6 +35,8 @@ const Window::Entry* Cursor::take(Instant now, const Windows& windows, Rung want
 const Window::Entry* Cursor::peek(Instant now, const Windows& windows, Rung wanted) const {
   if (rung_ == wanted) return windows[wanted].find(next_);
   const Window::Entry* keyframe = windows[wanted].find_keyframe(next_);
+  const auto is_old = [&] { return keyframe->born < earliest_ && keyframe->body->header().size != 0; };
+  while (!rung_ && keyframe != nullptr && is_old()) keyframe = windows[wanted].find_keyframe(keyframe->end);
   if (!rung_) return keyframe;
   const Window::Entry* old = windows[*rung_].find(next_);
   if (keyframe == nullptr) return old != nullptr && old->keyframe && now - old->added < kSkew ? nullptr : old;

@@ -12,6 +12,8 @@ class Cursor {
  public:
   // It begins with the first keyframe from that segment on.
   explicit Cursor(SegmentId next = 0) : next_(next) {}
+  // For a joiner at that time. It passes over keyframes that were too old then, however late they come.
+  [[nodiscard]] static Cursor joining(const Window& window, EventTime time, Duration most_age);
   // For a client that has what came before in that rung.
   Cursor(SegmentId next, Rung rung) : next_(next), rung_(rung) {}
   // The same if that very segment comes. If a later one does, it begins with a keyframe.
@@ -25,6 +27,7 @@ class Cursor {
 
   SegmentId next_;
   std::optional<Rung> rung_;
+  EventTime earliest_ = EventTime::min();  // For its first keyframe.
   bool awaits_ = false;
 };
 

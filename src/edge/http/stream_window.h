@@ -8,6 +8,9 @@
 
 namespace mixcast::stream {
 
+// A joiner must have played it before it is too old.
+inline constexpr Duration kOldestStart = 3500ms;
+
 // The last seconds' segments, or one rung's pieces, as frames. A server verifies them in any order, and this
 // puts them in line. After a takeover it leaves out the pictures that the replaced origin has sent.
 class Window {
