@@ -133,6 +133,16 @@ TEST_F(Judging, ItIsNeverGreenUntilSomebodyHasComeIn) {
   EXPECT_EQ(judge.take_news().back().text, "reached from outside");
 }
 
+TEST_F(Judging, AServerThatHasLostEveryEdgeAndFeedsNobodyIsNotHealthy) {
+  now.lost_edges = {"bern"};
+  now.origin_has_neighbors = true;
+  EXPECT_FALSE(after(5).ailment);
+  now.origin_has_neighbors = false;
+  EXPECT_TRUE(after(5).ailment);
+  now.edges = {{}};
+  EXPECT_FALSE(after(15).ailment);
+}
+
 TEST_F(Judging, AnOriginTooSlowForOneCopyIsNotExcusedByItsViewers) {
   now.uplink = Rate::kbps(40);
   EXPECT_LT(now.supply(), now.need());

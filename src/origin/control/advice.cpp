@@ -259,12 +259,15 @@ Finding about_edges(const Conditions& now) {
   constexpr std::size_t kMostNamed = 5;
   const std::span<const std::string> lost = now.lost_edges;
   if (lost.empty()) return std::nullopt;
+  const bool feeds_nobody = now.edges.empty() && !now.origin_has_neighbors;
   return Advice{
-      kEdges, kWarning, "Edge lost",
-      fmt::format("No word from edge {}{}, so the other servers have its viewers. Start `mixcast edge` there "
-                  "again, or press Drain to do without it.",
-                  fmt::join(lost.first(std::min(lost.size(), kMostNamed)), ", "),
-                  lost.size() > kMostNamed ? fmt::format(" and {} more", lost.size() - kMostNamed) : "")};
+      kEdges, feeds_nobody ? kDoubt : kWarning, "Edge lost",
+      fmt::format(
+          "No word from edge {}{}, so {}. Start `mixcast edge` there again, or press Drain to do without it.",
+          fmt::join(lost.first(std::min(lost.size(), kMostNamed)), ", "),
+          lost.size() > kMostNamed ? fmt::format(" and {} more", lost.size() - kMostNamed) : "",
+          feeds_nobody ? "the mesh gets no video, and this machine may be cut off"
+                       : "the other servers have its viewers")};
 }
 
 Finding about_standby(const Conditions& now) {
