@@ -6,13 +6,15 @@ import { storage } from "./storage.js";
 
 const isName = (value) => typeof value === "string" && /^[\w-]{1,12}$/.test(value);
 
-export function serveEmbedder(screen, sharing, meter) {
+// Returns what the component has said of itself. `reception` is null if the link names no event.
+export function serveEmbedder(screen, sharing, reception) {
+  const embedder = { hasOwnVideo: false };
   const { controls } = screen.player;
   document.body.classList.add("embedded");
 
   screen.player.cues.onCue = (cue) => parent.postMessage({ mixcastCue: cue }, "*");
 
-  setInterval(() => parent.postMessage({ mixcastStats: meter.stats }, "*"), 1000);
+  setInterval(() => parent.postMessage({ mixcastStats: reception?.report.meter.stats }, "*"), 1000);
 
   let place = null; // A `currentTime` that waits for rewind to be on offer.
   let wantsReplay = false; // That is on offer a moment after the end.
@@ -34,13 +36,14 @@ export function serveEmbedder(screen, sharing, meter) {
     const quality = qualities.includes(wishes.quality) ? wishes.quality : "auto";
     const captions = captionChannels.includes(wishes.captions) ? wishes.captions : "off";
     const tracks = { wishes, quality, rung: screen.rung, language: lists.language?.chosen ?? controls.language, captions, qualities, languages, captionChannels };
-    const report = { state: screen.state, paused, muted, volume, ...tracks, ...screen.rewind?.times, title: screen.event.title ?? "", viewers: screen.event.viewers ?? null };
+    const report = { state: screen.state, paused, muted, volume, ...tracks, ...screen.rewind?.times, title: screen.event.title ?? "", viewers: screen.event.viewers ?? null, isInShare: reception?.isInShare };
     if (told !== (told = JSON.stringify(report))) parent.postMessage({ mixcast: report }, "*");
   };
 
   addEventListener("message", ({ source, data }) => {
     if (source !== parent) return;
-    const { paused, muted, volume, currentTime } = data?.mixcast ?? {};
+    const { paused, muted, volume, currentTime, hasOwnVideo } = data?.mixcast ?? {};
+    if (typeof hasOwnVideo === "boolean") embedder.hasOwnVideo = hasOwnVideo;
     if (typeof currentTime === "number" && !Number.isNaN(currentTime)) place = currentTime;
     wantsReplay ||= paused === false;
     if (data?.mixcast?.sharing === false && storage.isLent && sharing.isOn) sharing.choose(false);
@@ -54,4 +57,5 @@ export function serveEmbedder(screen, sharing, meter) {
       if (isName(value) && value !== controls[choice]) controls.set({ [choice]: value }, false);
     }
   });
+  return embedder;
 }

@@ -9,7 +9,7 @@ const AUDIENCE = { live: "watching", rewound: "watching", listening: "watching",
 const WITH_CONTROLS = ["live", "rewound", "replay", "listening", "paused", "buffering", "skipping"];
 const STUCK = ["interrupted", "unreachable", "unplayable"]; // In these the past, or another quality, may have a picture.
 const BEFORE_SHOW = ["upcoming", "waiting"];
-const WAYS = ["mesh", "tunneled", "alone", "plain", "native"];
+const WAYS = ["mesh", "tunneled", "alone", "served", "plain", "native"];
 
 export class Screen {
   player;

@@ -1,6 +1,6 @@
 #include "edge/page_documents.h"
 
-#include <charconv>
+#include <sstream>
 
 namespace mixcast {
 namespace {
@@ -12,8 +12,9 @@ tracking::Document document_of(const std::string& bytes) {
 }  // namespace
 
 std::vector<tracking::Document> PageDocuments::write(const PageDetails& details) {
-  const tracking::Document text = document_of(
-      fmt::format("{}:{} {}\n{}", details.past_port, details.event, details.starts_at, details.title));
+  const tracking::Document text =
+      document_of(fmt::format("{}:{}:{}:{:d} {}\n{}", details.past_port, details.event, details.mesh_percent,
+                              details.is_carried, details.starts_at, details.title));
   if (!details.poster) return {text};
   if (std::exchange(poster_, details.poster) != details.poster)
     poster_document_ = document_of(poster_->bytes);
@@ -29,10 +30,10 @@ std::optional<PageDetails> PageDocuments::read(const BulletinReader& bulletin) {
   const std::size_t line_end = text->find('\n');
   const std::string line = text->substr(0, line_end);
   PageDetails details{text->substr(line_end + 1), line.substr(line.find(' ') + 1), poster_};
-  std::from_chars(line.data(), line.data() + line.size(), details.past_port);
-  const std::string numbers = line.substr(0, line.find(' '));
-  if (const std::size_t colon = numbers.find(':'); colon != std::string::npos)
-    std::from_chars(numbers.data() + colon + 1, numbers.data() + numbers.size(), details.event);
+  std::istringstream numbers{line.substr(0, line.find(' '))};
+  char colon = 0;
+  numbers >> details.past_port >> colon >> details.event >> colon >> details.mesh_percent >> colon >>
+      details.is_carried;
   return details;
 }
 

@@ -6,7 +6,8 @@ import { runInNewContext } from "node:vm";
 
 import { Watchdog } from "../../web/watchdog.js";
 
-const SCRIPT = readFileSync(new URL("../../web/index.js", import.meta.url), "utf8").replace(/^import .*/gm, "");
+const read = (name) => readFileSync(new URL(`../../web/${name}`, import.meta.url), "utf8");
+const SCRIPT = `${read("reception.js")}${read("index.js")}`.replace(/^import .*|^export /gm, "");
 const OPEN = { open: true, ended: false, fallbacks: ["https://relay.example.org/"] };
 const ENDED = { ...OPEN, open: false, ended: true };
 
@@ -30,7 +31,7 @@ class Page {
       Watchdog,
       document: {},
       window: { get parent() { return this; } },
-      location: "https://standby.example.org/",
+      location: { href: "https://standby.example.org/" },
       performance: { now: () => this.#now },
       addEventListener: nothing,
       setInterval: (tick) => (this.#tick = tick),

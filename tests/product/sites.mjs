@@ -9,6 +9,11 @@ import { until } from "./harness.mjs";
 
 export const PHONE = { viewport: { width: 390, height: 720 }, isMobile: true, hasTouch: true, userAgent: "Mozilla/5.0 (Linux; Android 14) Chrome/150.0.0.0 Mobile" };
 
+const SCRIPTS = {
+  "/player.js": new URL("../../web/component/index.js", import.meta.url),
+  "/fallback.js": new URL("../../web/component/fallback.js", import.meta.url),
+};
+
 // Resolves to its URL.
 export async function serve(show, handler) {
   const site = createServer(handler);
@@ -21,7 +26,7 @@ export async function serve(show, handler) {
 // `script` runs before the scripts of the site and of the frame. Other options are those of Playwright's newContext().
 export async function visitSite(show, attributes, { script = "", ...options } = {}) {
   const site = await serve(show, ({ url }, answer) => {
-    if (url === "/player.js") return answer.writeHead(200, { "Content-Type": "text/javascript" }).end(readFileSync(new URL("../../web/component/index.js", import.meta.url)));
+    if (SCRIPTS[url]) return answer.writeHead(200, { "Content-Type": "text/javascript" }).end(readFileSync(SCRIPTS[url]));
     answer.writeHead(200, { "Content-Type": "text/html" });
     answer.end(`<meta name="viewport" content="width=device-width"><script type="module" src="player.js"></script><mixcast-player ${attributes}></mixcast-player>`);
   });

@@ -82,6 +82,7 @@ export interface PlayerStats {
 
 export interface MixcastPlayerEventMap extends HTMLElementEventMap {
   statechange: Event;
+  sourcechange: Event;
   /** `volume` or `muted` has changed. */
   volumechange: Event;
   /** `eventTitle` or `viewers` has changed. */
@@ -103,6 +104,13 @@ export class MixcastPlayer extends HTMLElement {
   /** This fan's ticket, if the event needs one. Null removes it. */
   get ticket(): string;
   set ticket(ticket: string | null);
+  /** The address of the site's own live HLS, which plays whenever mixcast cannot. Null removes it. */
+  get fallback(): string;
+  set fallback(url: string | null);
+  /** The class of hls.js, to play the fallback with. By default `window.Hls`, and without that the browser's own player. */
+  Hls?: unknown;
+  /** What is on the screen. The fallback has no qualities, languages, captions, cues or times, and `stats` stay those of mixcast. */
+  readonly source: "mixcast" | "fallback";
   /** Also true while the browser blocks sound until a click. */
   muted: boolean;
   /** From 0 to 1. */

@@ -3,14 +3,15 @@
 
 const TRACKS = { quality: "auto", rung: "", language: "", captions: "off", qualities: [], languages: [], captionChannels: [] };
 const TIMES = { seekableFrom: null, currentTime: null, duration: null };
-const UNKNOWN = { state: "joining", paused: false, muted: false, volume: 1, title: "", viewers: null, ...TRACKS, ...TIMES };
-const EVENTS = { state: "statechange", muted: "volumechange", volume: "volumechange", title: "infochange", viewers: "infochange" };
+const UNKNOWN = { state: "joining", source: "mixcast", paused: false, muted: false, volume: 1, title: "", viewers: null, ...TRACKS, ...TIMES };
+const EVENTS = { state: "statechange", source: "sourcechange", muted: "volumechange", volume: "volumechange", title: "infochange", viewers: "infochange" };
 for (const name of Object.keys(TRACKS)) EVENTS[name] = "trackchange";
 for (const name of Object.keys(TIMES)) EVENTS[name] = "timeupdate";
 const STYLE = `
   :host { display: block; position: relative; aspect-ratio: 16 / 9; background: #000; }
-  :host([hidden]), p[hidden] { display: none; }
+  :host([hidden]), p[hidden], video[hidden] { display: none; }
   iframe { display: block; width: 100%; height: 100%; border: 0; }
+  video { position: absolute; inset: 0; width: 100%; height: 100%; background: #000; }
   p { position: absolute; inset: 0; display: grid; place-content: center; margin: 0; padding: 24px; background: #000; color: #e9edf5; font: 16px/1.5 system-ui, sans-serif; text-align: center; white-space: pre-line; }`;
 // They cover the frame until its page speaks, since it may hold the browser's error page.
 const WORDS = { joining: "Joining the stream", unreachable: "Can’t reach the stream.\nThis player keeps trying.", link: "This link names no event." };
@@ -44,11 +45,15 @@ function keep(link, changes) {
 
 // A server that renders the site can import this too.
 export class MixcastPlayer extends (globalThis.HTMLElement ?? Object) {
-  static observedAttributes = ["src", "ticket", "muted", "quality", "language", "captions"];
+  static observedAttributes = ["src", "ticket", "fallback", "muted", "quality", "language", "captions"];
 
   #frame = Object.assign(document.createElement("iframe"), { allow: "autoplay; fullscreen; screen-wake-lock", title: "Live stream" });
   #cover = Object.assign(document.createElement("p"), { role: "status" });
-  #report = UNKNOWN;
+  #fallback; // From fallback.js, which only a site that names a fallback loads.
+  #framed = UNKNOWN; // The frame's report.
+  #report = UNKNOWN; // What the site is told: that, or the fallback's.
+  #ticker;
+  #hasOwnVideo = false; // As the frame was last told.
   #stats = null;
   #wishes = {}; // What was asked before the page could hear it. Null once it can.
   #link = null;
@@ -69,6 +74,9 @@ export class MixcastPlayer extends (globalThis.HTMLElement ?? Object) {
   set src(link) { this.#reflect("src", link); }
   get ticket() { return this.getAttribute("ticket") ?? ""; }
   set ticket(ticket) { this.#reflect("ticket", ticket); }
+  get fallback() { return this.getAttribute("fallback") ?? ""; }
+  set fallback(url) { this.#reflect("fallback", url); }
+  get source() { return this.#report.source; }
   get muted() { return this.#report.muted; }
   set muted(muted) { this.#ask({ muted: Boolean(muted) }); }
   get volume() { return this.#report.volume; }
@@ -106,6 +114,7 @@ export class MixcastPlayer extends (globalThis.HTMLElement ?? Object) {
     addEventListener("pagehide", this.#giveBack);
     addEventListener("storage", this.#followSharing);
     players.add(this);
+    this.#resetFallback();
     this.#load();
   }
 
@@ -114,6 +123,7 @@ export class MixcastPlayer extends (globalThis.HTMLElement ?? Object) {
     removeEventListener("pagehide", this.#giveBack);
     removeEventListener("storage", this.#followSharing);
     players.delete(this);
+    this.#resetFallback();
     this.#giveBack();
     this.#link = this.#place = undefined; // A frame that is moved loads again, and has forgotten what it was asked.
     this.#load();
@@ -121,6 +131,7 @@ export class MixcastPlayer extends (globalThis.HTMLElement ?? Object) {
 
   attributeChangedCallback(name, _, value) {
     if (name === "muted") this.muted = value !== null;
+    else if (name === "fallback") this.#resetFallback();
     else if (!(name in TRACKS)) queueMicrotask(() => this.#load()); // Once, if both change.
     else if (this.#wishes) this.#ask({ presets: { ...this.#wishes.presets, [name]: value }, [name]: undefined }); // The fan's own pick goes before those.
     else this[name] = value ?? TRACKS[name];
@@ -130,6 +141,31 @@ export class MixcastPlayer extends (globalThis.HTMLElement ?? Object) {
     if (value == null) this.removeAttribute(name);
     else this.setAttribute(name, value);
   }
+
+  async #resetFallback() {
+    if (!this.#fallback && !this.fallback) return;
+    const { Fallback } = await import("./fallback.js");
+    this.#fallback ??= new Fallback(this.shadowRoot);
+    const url = this.isConnected ? this.fallback : "";
+    clearInterval(this.#ticker);
+    if (url) this.#ticker = setInterval(this.#reviewFallback, 100);
+    this.#fallback.reset(url);
+    this.#reviewFallback();
+  }
+
+  // Behind the fallback the frame plays on in silence, so that it can take over again.
+  #reviewFallback = () => {
+    const { source, paused, muted, volume } = this.#report;
+    this.#fallback.review({ ...this.#framed, ...this.#wishes }, this.Hls ?? globalThis.Hls);
+    const { isShown, works } = this.#fallback;
+    if (isShown !== (source === "fallback")) {
+      this.#framed = { ...this.#framed, paused, muted, volume };
+      this.#tellFrame(isShown ? { paused: false, muted: true } : { paused, muted, volume });
+    }
+    if (this.#hasOwnVideo !== works) this.#tellFrame({ hasOwnVideo: (this.#hasOwnVideo = works) });
+    this.#frame.inert = isShown;
+    this.#take(this.#framed);
+  };
 
   // A no that the fan has said in another tab or player, where this site keeps the frames' choices.
   #followSharing = () => {
@@ -146,7 +182,8 @@ export class MixcastPlayer extends (globalThis.HTMLElement ?? Object) {
     const kept = { paused, muted, volume, quality, language, captions };
     if (this.#link && !isSameEvent) this.#place = undefined;
     const presets = Object.fromEntries(["quality", "language", "captions"].map((name) => [name, this.getAttribute(name)]));
-    this.#wishes = { ...(this.#wishes ?? { ...kept, ...wishes }), presets, currentTime: this.#place };
+    const behindFallback = this.#fallback?.isShown && { paused: false, muted: true, hasOwnVideo: this.#hasOwnVideo };
+    this.#wishes = { ...(this.#wishes ?? { ...kept, ...wishes }), ...behindFallback, presets, currentTime: this.#place };
     this.#link = link;
     this.#openFrame();
     this.#take({ ...UNKNOWN, state: this.src && !isWebLink ? "link" : "joining", ...kept });
@@ -168,7 +205,7 @@ export class MixcastPlayer extends (globalThis.HTMLElement ?? Object) {
     this.#retry = setTimeout(() => {
       this.#giveBack();
       this.#openFrame();
-      this.#take({ ...this.#report, state: "unreachable" });
+      this.#take({ ...this.#framed, state: "unreachable" });
     }, ms);
   }
 
@@ -178,6 +215,12 @@ export class MixcastPlayer extends (globalThis.HTMLElement ?? Object) {
   };
 
   #ask(wishes) {
+    const { paused, muted, volume, ...others } = wishes;
+    if (this.#fallback?.isShown) this.#fallback.obey({ paused, muted, volume });
+    this.#tellFrame(this.#fallback?.isShown ? others : wishes);
+  }
+
+  #tellFrame(wishes) {
     if (this.#wishes) Object.assign(this.#wishes, wishes);
     else this.#frame.contentWindow.postMessage({ mixcast: wishes }, "*"); // The link may redirect to any site.
   }
@@ -194,17 +237,20 @@ export class MixcastPlayer extends (globalThis.HTMLElement ?? Object) {
     clearTimeout(this.#retry);
     const wishes = this.#wishes;
     this.#wishes = null;
-    if (wishes) this.#ask(wishes);
+    if (wishes) this.#tellFrame(wishes);
     if (wishes) this.#followSharing();
     const { isPast, currentTime } = data.mixcast;
     if (isPast !== undefined) this.#place = isPast ? currentTime : undefined;
     this.#take({ ...UNKNOWN, ...data.mixcast });
   };
 
-  #take(report) {
+  #take(framed) {
     const before = this.#report;
-    this.#report = report;
-    Object.assign(this.#cover, { hidden: !this.#wishes, textContent: this.#wishes && this.src ? WORDS[report.state] : "" });
+    const report = this.#fallback?.isShown ? { ...framed, ...TRACKS, ...TIMES, ...this.#fallback.report, source: "fallback" } : framed;
+    [this.#framed, this.#report] = [framed, report];
+    const words = this.#wishes && this.src ? WORDS[framed.state] : "";
+    this.#cover.hidden = !this.#wishes || report.source === "fallback";
+    if (this.#cover.textContent !== words) this.#cover.textContent = words;
     const events = new Set(Object.keys(EVENTS).filter((name) => String(report[name]) !== String(before[name])).map((name) => EVENTS[name]));
     for (const type of events) this.dispatchEvent(new Event(type));
   }

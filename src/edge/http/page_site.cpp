@@ -105,6 +105,8 @@ void PageSite::describe(const PageDetails& details) {
   // A new poster must not come from a browser's cache.
   description_.update({{"title", details.title},
                        {"starts_at", details.starts_at},
+                       {"mesh_percent", details.mesh_percent},
+                       {"carried", details.is_carried},
                        {"poster", poster_ ? "poster?" + poster_->sha256.substr(0, 16) : ""}});
 }
 

@@ -47,6 +47,8 @@ constexpr Route kRoutes[] = {
     {"GET", "events/*/report", get_report},
     {"GET", "page", get_page},
     {"PATCH", "page", change_page},
+    {"GET", "delivery", get_delivery},
+    {"PATCH", "delivery", change_delivery},
     {"GET", "poster", get_poster},
     {"PUT", "poster", set_poster},
     {"DELETE", "poster", delete_poster},

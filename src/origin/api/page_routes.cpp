@@ -6,6 +6,8 @@ namespace {
 
 Reply answer_page(const Snapshot& now) { return answer(describe_page(now)); }
 
+Reply answer_delivery(const Snapshot& now) { return answer({{kMeshPercent, now.page.mesh_percent}}); }
+
 http::Response change_poster(const Call& call, const SharedPoster& poster) {
   const auto edit = [poster](Settings& settings) {
     settings.set_poster(poster, wall_clock());
@@ -17,9 +19,9 @@ http::Response change_poster(const Call& call, const SharedPoster& poster) {
 }  // namespace
 
 json describe_page(const Snapshot& now) {
-  const auto& [title, starts_at, poster, past_port, event] = now.page;
-  return {{kTitle, title},
-          {kStartsAt, starts_at.empty() ? json() : json(starts_at)},
+  const SharedPoster& poster = now.page.poster;
+  return {{kTitle, now.page.title},
+          {kStartsAt, now.page.starts_at.empty() ? json() : json(now.page.starts_at)},
           {kPoster,
            poster ? json{{"type", poster->type}, {"bytes", poster->bytes.size()}, {"sha256", poster->sha256}}
                   : json()}};
@@ -34,6 +36,18 @@ Reply change_page(const Call& call) {
       return Outcome<>{};
     };
     return change(call, edit, answer_page);
+  });
+}
+
+Reply get_delivery(const Call& call) { return read_settings(call, answer_delivery); }
+
+Reply change_delivery(const Call& call) {
+  return parse_mesh_percent(call.request.body).map([&](int percent) {
+    const auto edit = [percent](Settings& settings) {
+      settings.set_value(kMeshPercent, std::to_string(percent), wall_clock());
+      return Outcome<>{};
+    };
+    return change(call, edit, answer_delivery);
   });
 }
 

@@ -134,6 +134,15 @@ Outcome<Values> parse_page(std::string_view body) {
   });
 }
 
+Outcome<int> parse_mesh_percent(std::string_view body) {
+  return parse_object(body, {kMeshPercent}).and_then([](json object) -> Outcome<int> {
+    const json& percent = object[kMeshPercent];
+    if (!percent.is_number_unsigned() || percent.get<std::uint64_t>() > 100)
+      return invalid("'mesh_percent' is required, as a whole number from 0 to 100");
+    return percent.get<int>();
+  });
+}
+
 Outcome<SharedPoster> parse_poster(std::string_view body) {
   const auto poster = make_poster(std::string{body});
   const bool is_wrapped = body.starts_with("--") || body.starts_with('{');  // In a form, or in JSON.

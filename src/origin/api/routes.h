@@ -37,6 +37,8 @@ Reply get_report(const Call& call);
 [[nodiscard]] json describe_page(const Snapshot& now);
 Reply get_page(const Call& call);
 Reply change_page(const Call& call);
+Reply get_delivery(const Call& call);
+Reply change_delivery(const Call& call);
 Reply get_poster(const Call& call);
 Reply set_poster(const Call& call);
 Reply delete_poster(const Call& call);

@@ -1,5 +1,7 @@
 #include "origin/api/settings_store.h"
 
+#include <charconv>
+
 #include "base/crypto/hex.h"
 
 namespace mixcast::api {
@@ -210,6 +212,9 @@ void SettingsStore::publish(const Settings& settings) {
                 .key_checked_at = key_checked_at_,
                 .knows_event = !shared_ || !(is_new_ || lacks_events_),
                 .current_at = current_at_};
+  const std::string& percent = values[kMeshPercent];
+  std::from_chars(percent.data(), percent.data() + percent.size(), next.page.mesh_percent);
+  next.page.is_carried = config_.page.is_carried;
   {
     const std::scoped_lock lock{mutex_};
     snapshot_ = std::make_shared<const Snapshot>(next);
