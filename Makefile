@@ -78,15 +78,14 @@ simulate-saved: all
 	$(SIMULATE) "--viewers 200" $(patsubst %,scenarios/%.toml,homes jitter corners scarce hd)
 
 simulate-known: all
-	KNOWN_ISSUE=1 $(SIMULATE) "--delay-ms 1800" $(filter-out %/seed-2618.toml,$(STILL_BROKEN))
+	KNOWN_ISSUE=1 $(SIMULATE) "--delay-ms 1800" $(STILL_BROKEN)
+	$(SHUFFLES) "--delay-ms 1800" scenarios/hard/open/seed-2618.toml 16 80
 	KNOWN_ISSUE=sometimes $(SIMULATE) "--delay-ms 1800" $(filter-out $(STILL_BROKEN),$(OPEN))
 	KNOWN_ISSUE=1 $(SIMULATE) "" $(filter-out %/narrow-downlinks.toml,$(wildcard scenarios/known/*.toml))
 
-# These two exceed the bound of simulate-known (docs/open-bugs.md). That check is expected to fail: once it passes, move
+# This one exceeds the bound of simulate-known (docs/open-bugs.md). That check is expected to fail: once it passes, move
 # the scenario back. The bounds over many shuffles come from release 2f768ab7 (journal/changed-tests-6.md).
 simulate-over-bound: all
-	! KNOWN_ISSUE=1 $(SIMULATE) "--delay-ms 1800" scenarios/hard/open/seed-2618.toml
-	$(SHUFFLES) "--delay-ms 1800" scenarios/hard/open/seed-2618.toml 32 950
 	! KNOWN_ISSUE=1 $(SIMULATE) "" scenarios/known/narrow-downlinks.toml
 	$(SHUFFLES) "" scenarios/known/narrow-downlinks.toml 24 30 8
 

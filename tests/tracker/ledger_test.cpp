@@ -220,8 +220,28 @@ TEST_F(Accounts, AGangWithAThirdOfTheSitesKeepsOnlyItsBestRootWhileOthersStarve)
   EXPECT_TRUE(verdict_to_origin(1000).insider);
   EXPECT_TRUE(verdict_to_origin(100).outsider);
 
-  run_for(70s);
+  for (int period = 0; period < 35; ++period) {
+    run_for(kPeriod);
+    roots();
+    EXPECT_TRUE(period > 25 || verdict_to_origin(1000).insider);
+  }
   EXPECT_FALSE(verdict_to_origin(1000).insider);
+}
+
+// All who had played were insiders, so a restarted origin believed no bid and kept its first callers as
+// roots.
+TEST_F(Accounts, AFamineEndsWithAnOutageOfTheOrigin) {
+  const auto is_insider = [&] {
+    return ledger_.hear_origin(now_, {}, {.dealings = {{id(1000)}}}, kPeriod).peers.at(0).insider;
+  };
+  for (int member = 1000; member < 1080; ++member) statements_[member].sources.fill({id(9), path_tag(id(1))});
+  for (int viewer = 100; viewer < 260; ++viewer) statements_[viewer];
+  roots();
+  run_for(20s);
+  roots(3);
+  ASSERT_TRUE(is_insider());
+  run_for(8s);
+  EXPECT_FALSE(is_insider());
 }
 
 TEST_F(Accounts, NeitherAnOutageNorACrowdThatIsGettingInMakesInsiders) {

@@ -207,6 +207,8 @@ void Ledger::update_survey(Instant now, Duration period) {
 
 // In an outage nobody has the stream, and of a crowd that is merely sudden some get in every second.
 void Ledger::watch_for_famine(Instant now, const Statement& statement, Duration period) {
+  // An origin that was away has left everybody out. Those whom it cut off are no gang.
+  if (now - starving_.at > kLapse * period) famine_seen_ = kLongAgo;
   // A caller is sent away soon after it counts as starving, so one statement sees few of them.
   starving_.add(now, period, statement.starving);
   if (starving_.sum < kFamine) return;

@@ -26,6 +26,12 @@ constexpr int kFewPaused = 2;  // For a hole that one pause will fill.
 // passes the lane on, since its delay is that of many.
 Duration edge_toll(int receivers) { return std::max<Duration>(450ms - receivers * 25ms, 60ms); }
 
+// Whether a lane that flows must move all the same: it is too late to be passed on, or it is only lent.
+bool must_move(Instant now, const Subscription& lane, const Neighborhood& neighbors) {
+  const Neighbor* supplier = neighbors.find(lane.current()->supplier);
+  return lane.age(now) >= tuning::kLiveAge || supplier == nullptr || neighbors.is_edge(supplier->peer);
+}
+
 }  // namespace
 
 Lanes::Lanes(Neighborhood& neighbors, const Store& store, Exchange& exchange, ViewerPolicy& policy,
@@ -181,6 +187,9 @@ bool Lanes::movable(Instant now, wire::Lane lane) const {
   // they all moved too, they would tear the tree apart, and take the places that it needs.
   if (mine.state() != State::kFlowing || mine.paused(now) || !store_.flowing(now) || neighbors_.full())
     return false;
+  // A move costs statuses and repairs. Where those eat the upload, each makes other lanes late, which move
+  // too.
+  if (exchange_.hushed() && !must_move(now, mine, neighbors_)) return false;
   return mine.age(now) > mine.usual_age() || moved_until_ < now + wire::kLanes * kMovePeriod;
 }
 
