@@ -10,9 +10,11 @@ struct Browser {
   void run_for(Duration span) {
     for (const Instant end = now + span; now < end; now += kStep) {
       if (pads && ramp.probe_due(now, Rate::kbps(16'000))) ramp.start_probe(now);
-      const std::int64_t handed =
+      const std::int64_t wanted =
           (ramp.rate() * (in_keyframe() || ramp.probing() ? 1 : share)).bytes_in(kStep);
-      const std::int64_t left = std::min(held + handed, window.bytes_in(kStep));
+      const std::int64_t handed = closes ? std::min(wanted, kMostHeld - held) : wanted;
+      const Rate open = closes && queue == buffer ? line : window;
+      const std::int64_t left = std::min(held + handed, open.bytes_in(kStep));
       held += handed - left;
       ramp.note_sent(now, handed);
       ramp.note_held_back(now, held);
@@ -25,6 +27,7 @@ struct Browser {
   [[nodiscard]] bool in_keyframe() const { return now.time_since_epoch() % 2s < keyframe; }
 
   static constexpr Duration kStep = 10ms;
+  static constexpr std::int64_t kMostHeld = 40'000;
   Rate line;
   double share = 0.8;
   Rate window = Rate::kbps(1e5);
@@ -32,6 +35,7 @@ struct Browser {
   Duration keyframe{};  // Every two seconds, it uses all of its rate for so long.
   bool pads = false;
   Duration buffer = 200ms;
+  bool closes = false;  // Its windows do at a full buffer, and the host then keeps back what waits.
 
   Instant now{1h};
   RateRamp ramp;
@@ -76,6 +80,29 @@ TEST(RateRamp, FollowsALineThatShrinks) {
   browser.line = Rate::kbps(1'500);
   browser.run_for(10s);
   EXPECT_LT(browser.ramp.rate(), Rate::kbps(2'000));
+}
+
+// Windows keep the queue short, and what gets through is then too little to pass for a burst.
+TEST(RateRamp, FollowsALineThatHalvesWithinASecondWhateverItsBuffer) {
+  for (const Duration buffer : {50ms, 400ms}) {
+    Browser browser{
+        .line = Rate::kbps(12'000), .share = 0.75, .keyframe = 200ms, .buffer = buffer, .closes = true};
+    browser.run_for(20s);
+    ASSERT_GT(browser.ramp.rate(), Rate::kbps(10'000));
+    browser.line = Rate::kbps(5'000);
+    browser.run_for(1s);
+    EXPECT_NEAR(browser.ramp.rate().to_kbps(), 5'000, 750);
+  }
+}
+
+TEST(RateRamp, AHiccupBehindAKeyframeIsNoShrunkenLine) {
+  Browser browser{.line = Rate::kbps(8'000), .share = 0.7, .keyframe = 200ms};
+  browser.run_for(20s);
+  for (const Duration queue : {60ms, 600ms, 480ms, 360ms, 240ms, 120ms, 0ms}) {
+    browser.foreign_queue = queue;
+    browser.run_for(120ms);
+  }
+  EXPECT_GT(browser.ramp.rate(), Rate::kbps(6'400));
 }
 
 TEST(RateRamp, BytesThatWaitForAWindowEarnNoGrowth) {

@@ -17,7 +17,8 @@ namespace mixcast {
 //
 //   a burst met no queue:   go somewhat beyond what is proven
 //   a burst met a queue:    go no further than what is proven, for a while
-//   a long queue stands:    the line has shrunk, so older proof no longer counts
+//   a long queue stands:    older proof fades
+//   and we fall behind:     the line has shrunk to what it delivers, and older proof is void
 //
 // One late echo while there was little to send lowers nothing: it shows what was asked, not what the line
 // carries. A rate that is too low to win receivers would never be tested, so an idle host pads at that
@@ -39,6 +40,10 @@ class RateRamp {
   [[nodiscard]] bool probing() const { return padding_ > 0; }
 
  private:
+  void follow_overload(Instant now, const QueueGauge::Reading& reading, bool queued);
+  [[nodiscard]] std::optional<Rate> delivery_rate(const QueueGauge::Reading& first,
+                                                  const QueueGauge::Reading& last) const;
+  void keep_to_proven(Instant now, const QueueGauge::Reading& reading);
   // Whether it had enough to send to test the rate, just before the datagram that was echoed.
   [[nodiscard]] bool was_busy(const QueueGauge::Reading& reading) const;
   [[nodiscard]] Rate lower_bound(const QueueGauge::Reading& reading) const;
@@ -50,6 +55,9 @@ class RateRamp {
   SendHistory handed_;  // To the transport.
   SendHistory left_;    // Out of it. These are known only once a channel has run empty, and so come in lumps.
   Duration last_queue_{};
+  std::optional<QueueGauge::Reading> anchor_;  // While a queue stands: where the next sample begins,
+  std::optional<Rate> delivered_;              // and the last one.
+  Instant shrunk_ = kLongAgo;
   Instant limited_ = kLongAgo;  // When a burst last met a queue.
   Instant tested_ = kLongAgo;   // When it last sent at about its rate.
   std::int64_t padding_ = 0;    // The bytes that the probe has yet to send.
