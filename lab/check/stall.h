@@ -6,7 +6,7 @@ namespace mixcast::lab {
 
 // Promise 4: a viewer never goes 4 s of its own clock without playing, skipping or saying when it retries.
 // Before it has played, skipping does not count. A browser can say nothing before it has any of its page, so
-// if it is cut off by then, its clock stands still until it first tries again after the cut.
+// if its own line is cut by then, its clock stands still until it first tries again after the cut.
 class StallChecker {
  public:
   explicit StallChecker(Duration started) : last_sign_(started) {}

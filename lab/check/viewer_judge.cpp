@@ -80,8 +80,10 @@ void ViewerJudge::see(const Moment& now, const Retry& retry) {
 void ViewerJudge::see(const Moment& now, Change change) {
   order_.changed(now, change);
   if (!running_) return;
-  figures_.changed(now, change);
   stall_.changed(now, change);
+  // Only promise 4 tells the two apart.
+  if (change == Change::kPartitioned) change = Change::kCutOff;
+  figures_.changed(now, change);
   if (viewer_.honest) smooth_.changed(now, change);
   running_ = change != Change::kStopped && change != Change::kExited;
   if (!running_) figures_.count_life(now, smooth_.first_picture_at());

@@ -28,7 +28,7 @@ class Hindrances {
 
   void add_change(Duration at, Change change) {
     advance(at);
-    has_own_fault_ = change == Change::kPaused || change == Change::kCutOff;
+    has_own_fault_ = hinders(change);
     log_.add_change(at, change);
     if (change == Change::kRecovered && is_cut_off()) log_.add_change(at, Change::kCutOff);
   }

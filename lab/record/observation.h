@@ -22,13 +22,16 @@ struct Retry {
 // What was done to a viewer, or became of it.
 enum class Change {
   kPaused,
-  kCutOff,  // By a cut or a partition.
+  kCutOff,
+  kPartitioned,  // Together with others, while its own line works.
   kThrottled,
   kNarrowed,
-  kRecovered,  // From any of those four.
+  kRecovered,  // From any of those five.
   kStopped,    // Told to leave, or killed. What it still plays must be exact and in order.
   kExited,     // By itself.
 };
+
+constexpr bool hinders(Change change) { return change <= Change::kPartitioned; }
 
 // A browser, while it has none of its page.
 enum class PageLoad {

@@ -138,7 +138,7 @@ void Stage::await_end(Timeline& timeline) {
 
 void Stage::note(HostId host, Change change) {
   if (hosts_[host].role != Role::kViewer) return;
-  hindered_[host] = change == Change::kPaused || change == Change::kCutOff;
+  hindered_[host] = hinders(change);
   if (pair_) pair_->pauses().add_fault(host, clock_.now(), change != Change::kRecovered);
   viewer_logs_.at(host).add_change(clock_.now(), change);
 }

@@ -79,8 +79,9 @@ std::optional<Change> change_of(Step::Kind kind) {
     case Step::kPause:
       return Change::kPaused;
     case Step::kCut:
-    case Step::kPartition:
       return Change::kCutOff;
+    case Step::kPartition:
+      return Change::kPartitioned;
     case Step::kThrottle:
       return Change::kThrottled;
     case Step::kNarrow:
