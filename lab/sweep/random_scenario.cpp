@@ -10,9 +10,12 @@ namespace mixcast::lab {
 namespace {
 
 constexpr int kRegions = 3;
-// Of all viewers, those who may be on an HTTP stream at once.
-constexpr double kStartingShare = 0.5;
-constexpr double kEdgeMargin = 1.7;
+// Edges are sized by docs/sizing.md: their traffic may take this share of their uplink, and one is spare.
+constexpr double kTrafficShare = 0.6;
+// Of the lowest rung, for each viewer whom the mesh carries: starts, loans and repairs.
+constexpr double kServersShare = 0.3;
+// Of every rung, at each edge.
+constexpr double kRoots = 2;
 constexpr Rate kHighestLowestRung = Rate::kbps(1000);
 constexpr Range<Rate> kOnlyRung{Rate::kbps(2500), Rate::kbps(4000)};
 // After a bad day's last event, so that promise 3 binds for those whom it hit or brought: 30 s from a late
@@ -55,18 +58,21 @@ class Draft {
     const int left = count - (day_.region_cut ? 2 : 1);
     replace_line("min_upload_kbps = ",
                  fmt::format("min_upload_kbps = {}\n", all_kbps * (count + 1) * whole(2, 6)));
-    double lacking = std::max(1 - least_supply(plain) / kSufficientSupply, 0.0);
+    Scenario roots_only = plain;
+    roots_only.origin.upload_per_viewer = {};
+    roots_only.origin.min_upload = wire_rate(plain.stream) * kRoots * left;
+    double lacking = std::max(1 - least_supply(roots_only) / kSufficientSupply, 0.0);
     if (random_.chance(0.3) && replace_line("client = \"phone\"", "client = \"phone\"\nudp = false\n"))
       lacking = 1;
     if (replace_line("name = \"hotel\"", "name = \"hotel\"\nudp = false\n"))
       lacking = std::min(lacking + day_.hotel_guests / 100.0, 1.0);
     const double joiners = static_cast<double>(draw_hosts(plain).size()) - first_viewer(plain);
-    const double lent_kbps = ((lacking + kStartingShare) * joiners * wire_rate(plain.stream).to_kbps() +
-                              origin_uplink(plain).to_kbps()) /
-                             left;
+    const double streams =
+        std::lerp(kServersShare, 1.0, lacking) * joiners / left + kRoots * all_kbps / kbps_;
+    const double traffic_kbps = streams * wire_rate(plain.stream).to_kbps();
     line("\n[edges]\ncount = {}", count);
     line("upload_kbps_per_viewer = {:.0f}",
-         std::min(kEdgeMargin * (lent_kbps + 3 * all_kbps) * count / plain.audience.viewers, 1e5));
+         std::min(traffic_kbps / kTrafficShare * count / plain.audience.viewers, 1e5));
     edge_events(rungs > 1);
   }
 
