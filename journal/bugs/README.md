@@ -553,3 +553,4 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [Void tickets went on getting video at edges](void-tickets-kept-playing.md)
 - [`page_ladder_mesh` found an HTTP stream still open](ladder-mesh-test-found-a-stream.md)
 - [A UDP encoder between two others was dropped](udp-encoder-between-two-was-dropped.md)
+- [A crowd was kept out of a mesh that had room](crowd-kept-out-of-the-mesh.md)

@@ -38,6 +38,13 @@ TEST_F(Directory, RefersNoMoreJoinersToAShardThanItHasRoomFor) {
   EXPECT_EQ(referred, (std::map<int, int>{{7800, 3}, {7802, 5}}));
 }
 
+TEST_F(Directory, RefersNoCaptiveToAnEdgeWhoseUplinkIsFull) {
+  report_.uplink_full = true;
+  ASSERT_EQ(hear(signed_report()), EdgeStanding::kListed);
+  EXPECT_FALSE(edges_.take_place(now_, true));
+  EXPECT_TRUE(edges_.take_place(now_, false));
+}
+
 TEST_F(Directory, ListsOnlyWhatTheOrganizerHasSigned) {
   EXPECT_EQ(hear(signed_report(real_crypto().event_key({9}))), EdgeStanding::kForged);
   SignedEdgeReport altered = signed_report();

@@ -88,6 +88,7 @@ void Coordinator::write_report(Instant now, const Survey& survey, bool can_admit
              .busy = survey.http_busy};
   for (const ShardStatus& shard : survey.shards) {
     report_.rooms.push_back(host && can_admit && now - shard.time < kStale ? shard.stats.room : 0);
+    report_.uplink_full = report_.uplink_full || shard.stats.uplink_full;
     report_.audience = tracking::sum(report_.audience, shard.stats.audience);
     report_.busy = std::max(report_.busy, shard.busy);
   }
@@ -109,7 +110,8 @@ double Coordinator::load(const Survey& survey, bool can_admit) const {
     return 0;
   const double wanted_kbps =
       udp_.kbps + std::max(http_.kbps, hls_.kbps + survey.http_booked.to_kbps()) + past_.kbps;
-  const bool is_full = can_admit && std::ranges::count(report_.rooms, 0) == std::ssize(report_.rooms);
+  const bool is_full =
+      can_admit && (report_.uplink_full || std::ranges::count(report_.rooms, 0) == std::ssize(report_.rooms));
   return std::max({config_.load_of(Rate::kbps(wanted_kbps), report_.busy),
                    1.0 * report_.audience.viewers / config_.shards / config_.viewers_per_shard,
                    is_full ? 1.0 : 0.0});

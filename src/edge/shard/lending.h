@@ -32,6 +32,7 @@ class Lending {
   void update(Instant now, const Level& level, const Line& line, const Loads& loads);
 
   [[nodiscard]] Rung lent_rung() const { return lent_; }
+  [[nodiscard]] Rung lowest_rung() const { return lowest_; }
   // What roots, captive viewers and borrowers of the lowest rung take.
   [[nodiscard]] Rate committed() const { return committed_; }
   // What can be lent for good.
@@ -41,6 +42,8 @@ class Lending {
   [[nodiscard]] Rate loans() const { return loans_; }
   // For how many more dependents the uplink has room, at the lowest rung.
   [[nodiscard]] double room() const { return room_; }
+  // Whether it has more of them than it would give lanes to.
+  [[nodiscard]] bool is_full() const { return full_; }
   // How many streams of that rung may be booked.
   [[nodiscard]] double allowance(Rung rung, const Loads& loads) const;
   // Whether it makes new loans.
@@ -60,6 +63,7 @@ class Lending {
   Rate credit_;
   Rate loans_;
   double room_ = 0;
+  bool full_ = false;
 };
 
 }  // namespace mixcast

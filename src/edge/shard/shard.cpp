@@ -6,6 +6,9 @@ namespace {
 // Orphans are admitted without room, and members may turn to the edge at any time. From here on, neither gets
 // its lanes.
 constexpr double kBusyAtLastLane = 0.8;
+// The share of the viewers' uplinks that their seats let them give in a thin rung.
+constexpr double kReachable = 0.4;
+constexpr double kRoomInMesh = 16;
 
 }  // namespace
 
@@ -35,7 +38,7 @@ void Shard::update(Instant now, const ShardConditions& conditions) {
   cpu_.update(now, {conditions.busy, 1.0 * relay_.booked_lanes() / wire::kLanes, tracker_.stats().joins,
                     audience.viewers - audience.receiving});
   relay_.set_takes_receivers(cpu_.room(kBusyAtLastLane) > 0);
-  tracker_.set_room(leave_at_ == kNever ? room() : 0, conditions.elsewhere);
+  tracker_.set_room(leave_at_ == kNever ? room() : 0, conditions.elsewhere, relay_.lending().is_full());
 }
 
 // The origin's level tells which rungs there are. Who may have them depends on this shard's own audience.
@@ -105,16 +108,26 @@ ShardStats Shard::stats() const {
           .experience = tracker_.own_experience(),
           .tracker = tracker_.stats(),
           .room = tracker_.room(),
+          .uplink_full = relay_.lending().is_full(),
           .lanes = relay_.booked_lanes(),
           .bytes_sent = relay_.bytes_sent(),
           .committed = relay_.lending().committed(),
           .base = base_};
 }
 
-// Each joiner may need all its lanes from here.
+// Each joiner may need all its lanes from here. But most can do without, so a full uplink turns nobody away
+// while the viewers have places for the lowest rung. It then has little room, so that other edges go first.
 int Shard::room() const {
-  const double streams = std::min(cpu_.room(kMostBusy), relay_.lending().room()) - cpu_.pending();
-  return std::clamp(static_cast<int>(streams), 0, std::max(max_viewers_ - tracker_.audience().viewers, 0));
+  const AudienceSummary audience = tracker_.audience();
+  const Lending& lending = relay_.lending();
+  // Viewers find more upload only as it is wanted, and higher rungs hold some that a step down would free.
+  const double stream_kbps = relay_.load(lending.lowest_rung()).stream.to_kbps();
+  const double places =
+      std::max(1.0 * tracker_.spare_lanes() / wire::kLanes - cpu_.pending() / 2,
+               audience.upload_capacity.to_kbps() * kReachable / stream_kbps - audience.viewers);
+  const double by_uplink = std::max(lending.room() - cpu_.pending(), std::min(places, kRoomInMesh));
+  const double streams = std::min(cpu_.room(kMostBusy) - cpu_.pending(), by_uplink);
+  return std::clamp(static_cast<int>(streams), 0, std::max(max_viewers_ - audience.viewers, 0));
 }
 
 }  // namespace mixcast

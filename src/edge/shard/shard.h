@@ -34,7 +34,8 @@ struct ShardStats {
   AudienceSummary audience;
   Experience experience;
   TrackerStats tracker;
-  int room = 0;   // For joiners.
+  int room = 0;  // For joiners.
+  bool uplink_full = false;
   int lanes = 0;  // That it pushes itself.
   std::uint64_t bytes_sent = 0;
   Rate committed;            // The rest of what it sends gives way to HTTP streams.

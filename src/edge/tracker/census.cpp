@@ -5,6 +5,7 @@
 namespace mixcast::tracking {
 namespace {
 
+constexpr int kMostSpareLanes = 30;
 constexpr Rate kHighestBelievedUpload = Rate::kbps(100'000);
 constexpr Rate kHighestBelievedRelay = Rate::kbps(10'000'000);
 
@@ -29,6 +30,7 @@ void Census::count(const Presence& presence, int sign) {
   used_.bits_per_second += sign * std::min(presence.upload_used, limit).bits_per_second;
   if (presence.relay || presence.shed) return;
   receiving_viewers_ += sign;
+  spare_lanes_ += sign * std::min(presence.spare_lanes, kMostSpareLanes);
   ages_[std::min(presence.decode_age, kOldestAge) / kAgeStep] += sign;
   const auto step = [](Rate rate) {
     return std::min<std::int64_t>(rate.to_kbps() / kUploadStepKbps, kUploadSteps);

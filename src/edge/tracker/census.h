@@ -20,6 +20,7 @@ class Census {
   [[nodiscard]] int receiving() const { return receiving_; }
   [[nodiscard]] int size(Rung rung) const { return sizes_[rung]; }
   [[nodiscard]] int receiving(Rung rung) const { return receiving_in_[rung]; }
+  [[nodiscard]] int spare_lanes() const { return spare_lanes_; }
   // Of the uplinks that viewers claim. No minority of liars moves it far.
   [[nodiscard]] Rate upper_quartile() const {
     return Rate::kbps(percentile(uploads_, 0.75) * kUploadStepKbps);
@@ -41,6 +42,7 @@ class Census {
   int size_ = 0;
   int receiving_ = 0;
   int receiving_viewers_ = 0;
+  int spare_lanes_ = 0;
   std::array<int, kOldestAge / kAgeStep + 1> ages_{};
   std::array<int, kUploadSteps + 1> uploads_{};
   std::array<int, kUploadSteps + 1> credible_uploads_{};

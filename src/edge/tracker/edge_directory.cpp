@@ -117,11 +117,11 @@ void EdgeDirectory::sweep(Instant now) {
   std::erase_if(edges_, [&](const auto& edge) { return now - edge.second.heard > kGone; });
 }
 
-std::optional<Address> EdgeDirectory::take_place(Instant now) {
+std::optional<Address> EdgeDirectory::take_place(Instant now, bool captive) {
   Entry* chosen = nullptr;
   std::int64_t seen = 0;
   for (auto& [name, entry] : edges_) {
-    const int room = entry.room(now);
+    const int room = captive && entry.report.uplink_full ? 0 : entry.room(now);
     seen += room;
     if (room > 0 && std::cmp_less(random_.below(seen), room)) chosen = &entry;
   }

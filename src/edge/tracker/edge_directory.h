@@ -49,7 +49,7 @@ class EdgeDirectory {
   void sweep(Instant now);
 
   // A shard for a joiner, drawn by how much room each has.
-  [[nodiscard]] std::optional<Address> take_place(Instant now);
+  [[nodiscard]] std::optional<Address> take_place(Instant now, bool captive = false);
   // A shard with room at each of some other edges than that shard's.
   [[nodiscard]] std::vector<Address> draw_others(Instant now, const Address& shard);
   [[nodiscard]] std::vector<std::uint64_t> hosts() const;

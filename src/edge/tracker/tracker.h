@@ -100,13 +100,15 @@ class Tracker final : public Node {
   void set_level(Level level, bool one_quality);
   void set_edge_list(const tracking::EdgeList& list) { edge_list_ = list; }
   // For so many more joiners. Others are referred `elsewhere`, or else back to the link's trackers.
-  void set_room(int joiners, std::vector<Address> elsewhere);
+  // With a full uplink, so are captive viewers who have no video yet.
+  void set_room(int joiners, std::vector<Address> elsewhere, bool uplink_full = false);
   // The highest for a captive viewer.
   void set_lent_rung(Rung rung) { lent_rung_ = rung; }
   void refer_all(Instant now);
   [[nodiscard]] tracking::Verdicts hear_shard_relay(Instant now, const tracking::Statement& statement);
 
   [[nodiscard]] int room() const { return room_; }
+  [[nodiscard]] int spare_lanes() const { return roster_.census().spare_lanes(); }
   [[nodiscard]] const tracking::EdgeDirectory& edges() const { return edges_; }
   // None unless an event is on.
   [[nodiscard]] std::optional<EventState> event_state(Instant now) const;
@@ -221,6 +223,7 @@ class Tracker final : public Node {
   tracking::Ledger::Voter shard_voter_;
   tracking::Stranded stranded_;
   bool draining_ = false;
+  bool uplink_full_ = false;
   std::array<std::optional<Address>, 3> newest_members_;
   TrackerStats stats_;
   Instant first_announced_ = kNever;

@@ -31,7 +31,8 @@ void Tracker::set_level(Level level, bool one_quality) {
   one_quality_ = one_quality;
 }
 
-void Tracker::set_room(int joiners, std::vector<Address> elsewhere) {
+void Tracker::set_room(int joiners, std::vector<Address> elsewhere, bool uplink_full) {
+  uplink_full_ = uplink_full;
   room_ = joiners;
   elsewhere_ = std::move(elsewhere);
 }
@@ -94,17 +95,22 @@ void Tracker::show_edge_list(Instant now, Member& member) {
 bool Tracker::refer(Instant now, const Address& from, const Request& request, Reply& reply) {
   if (!reply.proven && !request.padded) return false;
   const bool is_member = roster_.find(from) != nullptr;
+  const bool is_captive = request.reach == Reach::kSymmetric;
   Referral referral{request.token};
   if (config_.shard_relay) {
     // One that comes with the stream has lost its edge, and its mesh has to stay together.
     const bool is_orphan = request.presence.receiving && has_room_for(from);
-    if ((is_member || room_ > 0 || is_orphan) && !draining_) return false;
-    referral.shard = draw_elsewhere();
+    const bool is_unserved =
+        is_captive && uplink_full_ && request.presence.waiting && !request.presence.receiving;
+    if ((is_member || room_ > 0 || is_orphan) && !draining_ && !is_unserved) return false;
+    // Only the link's trackers know which edges have upload left.
+    if (!is_unserved) referral.shard = draw_elsewhere();
+    if (is_unserved && is_member && reply.proven) dismiss(now, from);
   } else {
     if (request.presence.relay || (is_member && !(reply.proven && moves_.take(now, 1, kMovesPerSecond))))
       return false;
     if (reply.proven && !edges_.neighbors_of(now, "").empty() && stranded_.note(now, from)) return false;
-    referral.shard = edges_.take_place(now);
+    referral.shard = edges_.take_place(now, is_captive);
     if (!referral.shard) return false;
     if (!from.browser) referral.others = edges_.draw_others(now, *referral.shard);
     if (is_member) dismiss(now, from);

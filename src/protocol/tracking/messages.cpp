@@ -284,6 +284,7 @@ void layout(Io& io, Field<Io, EdgeReport>& report) {
   io.kbps(report.sending);
   io.share(report.busy);
   io.time(report.list_issued);
+  io.flags(report.uplink_full);
 }
 
 template <typename Io>

@@ -232,8 +232,9 @@ struct EdgeReport {
   SegmentId newest = 0;
   AudienceSummary audience;
   Rate sending;
-  double busy = 0;        // Its busiest shard's share of a core.
-  EventTime list_issued;  // Of the newest EdgeList that it has.
+  double busy = 0;           // Its busiest shard's share of a core.
+  EventTime list_issued;     // Of the newest EdgeList that it has.
+  bool uplink_full = false;  // Its rooms are only for those whom its viewers can serve.
 };
 
 // Edge to each tracker, every kEdgeReportPeriod.
