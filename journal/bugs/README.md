@@ -516,7 +516,9 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [A page lost the audio while only the encoder's picture had stopped](audio-lost-while-the-picture-stood.md)
 - [The badge stayed green with an expired certificate, and blamed the encoder for a lost standby](badge-hid-two-faults.md)
 - [`check` passed a UDP port that is used twice](check-passed-a-udp-port-twice.md)
-- [A crash of the input just after a reconnection fails a whole export (open)](early-input-crash-fails-a-whole-export.md)
+- [A crash just after a reconnection failed a whole export](early-input-crash-fails-a-whole-export.md)
+- [One HLS name had two contents, and the target duration jumped](one-hls-name-had-two-contents.md)
+- [Three wrong answers between two events](ended-while-the-next-was-open.md)
 - [An edge was healthy at the End of an event without video](edge-healthy-at-an-empty-end.md)
 - [A server that was catching up signed an empty rewind head](empty-head-while-catching-up.md)
 - [A repeated End said 200 for a match that no longer exported](end-repeated-an-old-verdict.md)

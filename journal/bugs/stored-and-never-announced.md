@@ -8,7 +8,8 @@ They are the encoder's video, each moment once, and the export has them too. A s
 **Fix, for a server that follows itself.** It writes the number of each line into `announced` before the line. When its next term goes on from later segments of its own, it announces those first.
 That is exact, and it is the usual case for a large rest: a backlog means that the partner lacked input, or was away. The mark is kept only with `--events`.
 
-**Still open.** A partner that takes over goes on from its copies, and cannot know which had their lines. So a few segments, or rarely a backlog, still have none. Nor does a rest of over 1,000.
+**The rest is a limit.** A partner that takes over goes on from its copies, and cannot know which had their lines: a line and the word of it are two writes, and a kill can come between any two.
+So each line comes at most once or at least once. Promise 5 demands rising numbers across servers, which leaves at most once. A few segments, or rarely a backlog, thus have no line. Nor does a rest of over 1,000.
 
 **Test.** `product.unannounced`. With a ladder, the outside check found each announced version equal to rewind's in four runs.
 
@@ -19,4 +20,5 @@ That is exact, and it is the usual case for a large rest: a backlog means that t
 | A successor announces all that it inherits beyond what it has heard of | It cannot know what its predecessor wrote last. Most failovers would announce a few numbers twice, and a restarted server would go back in its own log. |
 | Rewind leaves them out | It needs the same knowledge, and viewers would lose seconds that the archive has. |
 | At most 16 segments wait for their line | A slow disk or a silent partner would then hold up the storing. |
-| The successor numbers that rest again | A mistake would be harmless, since viewers drop repeats. It needs the stored media in the reserve, and changes every splice. Untried, and the most promising. |
+| The successor numbers that rest again | A mistake would be harmless, since viewers drop repeats. It needs the stored media in the reserve, and changes every splice. Where its own input lacks those frames, the old ones would count as replaced though viewers may have played them. Untried. |
+| The primary's heartbeats name its last line | They are 50 ms apart, so most failovers would still repeat some numbers. |

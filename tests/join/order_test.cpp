@@ -82,7 +82,7 @@ TEST(Order, ANewAudioTrackHasEachFrameOnce) {
       }
     }
   }
-  EXPECT_LE(false_alarms, 60);
+  EXPECT_LE(false_alarms, 2);
   known_issue([&] { EXPECT_EQ(false_alarms, 0); });
 }
 

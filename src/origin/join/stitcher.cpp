@@ -59,7 +59,10 @@ void Stitcher::cut_tracks(Surroundings old_input, Surroundings new_input, std::i
     if (cut.verdict == AudioCut::Verdict::kUnproved && at_gap &&
         only_meets(video->pid, old_input, new_input) && only_meets(pid, old_input, new_input))
       cut.verdict = AudioCut::Verdict::kLostInBoth;
-    if (cut.verdict == AudioCut::Verdict::kUnproved) unproved_.insert(held_.back().born);
+    if (cut.verdict == AudioCut::Verdict::kUnproved)
+      doubts_.emplace_back(
+          pid, old_input, new_input, held_.back().born,
+          video != nullptr && begins_at_restart(video->pid, pid, old_input, new_input, offset));
     if (cut.verdict == AudioCut::Verdict::kLostInBoth) losses_.insert(held_.back().born);
     drop_last(pid, cut.dropped);
     Held& clip = held_.back();
@@ -126,6 +129,7 @@ Result<> Stitcher::add(const Clip& clip, Segment content) {
 
 Result<> Stitcher::finish() {
   return pass_on(0).map([&] {
+    settle_doubts(EventTime::max());
     losses_.merge(holes_.holes());
     unproved_.merge(holes_.repeats());
   });
@@ -141,11 +145,20 @@ Result<> Stitcher::pass_on(std::size_t most_held) {
   if (most_held == 0) patcher_.finish();
   while (auto clip = patcher_.poll()) {
     clip->size = clip->media.size();
-    for (auto shift = clip->shifts.begin(); const TsPacket packet : ts_packets(clip->media))
+    for (auto shift = clip->shifts.begin(); const TsPacket packet : ts_packets(clip->media)) {
       holes_.add(packet, *shift++, clip->born);
+      for (Overlay& doubt : doubts_) doubt.add(packet);
+    }
+    settle_doubts(clip->born - kLongestKeyframeInterval);
     if (auto visited = visit_(*clip); !visited) return visited;
   }
   return {};
+}
+
+void Stitcher::settle_doubts(EventTime before) {
+  for (; !doubts_.empty() && doubts_.front().born() < before; doubts_.pop_front()) {
+    if (!doubts_.front().is_proved()) unproved_.insert(doubts_.front().born());
+  }
 }
 
 void Stitcher::append(Held& clip, ByteView packets, std::int64_t shift) {

@@ -10,6 +10,7 @@
 #include "origin/join/audio_cut.h"
 #include "origin/join/clip.h"
 #include "origin/join/hole_finder.h"
+#include "origin/join/overlay.h"
 #include "origin/join/patcher.h"
 #include "origin/join/transcoded_rung.h"
 
@@ -50,6 +51,7 @@ class Stitcher {
   void cut_tracks(Surroundings old_input, Surroundings new_input, std::int64_t offset);
   void follow_tables();
   Result<> pass_on(std::size_t most_held);
+  void settle_doubts(EventTime before);
   [[nodiscard]] std::set<int> side_tracks(Surroundings input) const;
   void append_cues(Held& clip, const TsPacket& packet);
   void drop_last(int pid, std::size_t count);
@@ -72,6 +74,7 @@ class Stitcher {
     std::optional<int> shift;  // For this input's.
   };
   std::map<int, Counter> counters_;  // By PID.
+  std::deque<Overlay> doubts_;
   std::set<EventTime> unproved_;
   std::set<EventTime> losses_;
 };
