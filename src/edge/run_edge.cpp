@@ -94,6 +94,7 @@ class EdgeHost {
   // After an event's end or a drain. The old shards stay, since their viewers play further behind than the
   // feeder did.
   Result<> idle() {
+    constexpr Duration kLongestSilence = 4s;
     auto socket = UdpSocket::bind(feeder_port_);
     if (!socket) return fail("{}", socket.error());
     const tracking::EdgeReport report{.first_shard = coordinator_->report().first_shard, .url = url()};
@@ -113,6 +114,9 @@ class EdgeHost {
       if (site_) tend_site({}, {});
       // Earlier answers may be to the feeder's reports, which do not ask for the edition.
       const auto edition = registration_.edition_since(std::max(began + 1s, host_now() - 1s));
+      const Instant lately = host_now() - kLongestSilence;
+      if (site_ && began < lately && !registration_.edition_since(lately))
+        site_->doubt_end(host_now() - began);
       if (!edition) continue;
       if (site_) site_->set_edition(*edition);
       if (!is_drained() && !has_ended(*edition) && (*edition != 0 || host_now() > began + kMaxDelay)) break;

@@ -91,6 +91,11 @@ void PageSite::set_outage(Outage outage) {
   stream_.set_outage(outage);
 }
 
+// Half a playlist lasts long enough for each player to load it again.
+void PageSite::doubt_end(Duration since_end) {
+  hls_is_stale_ = hls_is_stale_ || since_end > hls_.still_wanted(host_now()) / 2;
+}
+
 void PageSite::describe(const PageDetails& details) {
   const bool has_moved_on = event_id_ != 0 && details.event > event_id_ && event_;
   // The next event has no beacon until a primary is elected.

@@ -40,6 +40,8 @@ class PageSite {
   // While a partner publishes in this origin's place.
   void set_standing_by(bool stands_by);
   void set_outage(Outage outage);
+  // For a server that hears no tracker after an End, and so would miss the next Begin.
+  void doubt_end(Duration since_end);
   // Drops all live video, and serves none until the next set_event(). That calls it for each new event.
   void forget_event();
 

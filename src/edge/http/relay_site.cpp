@@ -171,6 +171,10 @@ void RelaySite::end_streams() {
   server_->http().post([site = site_] { site->stream.end_streams(); });
 }
 
+void RelaySite::doubt_end(Duration since_end) {
+  server_->http().post([site = site_, since_end] { site->page.doubt_end(since_end); });
+}
+
 void RelaySite::set_edition(Edition edition) {
   server_->http().post([site = site_, edition] {
     site->set_edition(edition);

@@ -34,6 +34,8 @@ class RelaySite {
   // While no relay feeds it: what the trackers say of the event. HLS then answers 503, unless it has that
   // event's end.
   void set_edition(Edition edition);
+  // As in PageSite.
+  void doubt_end(Duration since_end);
   // Has the relay report them. Call it on the relay's thread.
   void count_viewers_at_trackers();
   // As of a moment ago.
