@@ -152,6 +152,10 @@ class Tracker final : public Node {
   void ask_for_edge_list(Instant now);
   void take_edge_list(const Address& from, const tracking::EdgeList& list);
   void show_edge_list(Instant now, tracking::Member& member);
+  [[nodiscard]] std::optional<tracking::Referral> referral_from_shard(Instant now, const Address& from,
+                                                                      const Request& request, bool proven);
+  [[nodiscard]] std::optional<tracking::Referral> referral_to_shard(Instant now, const Address& from,
+                                                                    const Request& request, bool proven);
   [[nodiscard]] bool refer(Instant now, const Address& from, const Request& request, Reply& reply);
   [[nodiscard]] std::optional<Address> draw_elsewhere();
   [[nodiscard]] tracking::Verdicts hear_origin(Instant now, const Address& from,

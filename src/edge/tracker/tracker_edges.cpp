@@ -91,35 +91,44 @@ void Tracker::show_edge_list(Instant now, Member& member) {
   send(now, member.address, edge_list_);
 }
 
+std::optional<Referral> Tracker::referral_from_shard(Instant now, const Address& from, const Request& request,
+                                                     bool proven) {
+  const Presence& presence = request.presence;
+  // Only the link's trackers know which edges have upload left.
+  if (uplink_full_ && request.reach == Reach::kSymmetric && presence.waiting && !presence.receiving) {
+    if (proven && roster_.find(from) != nullptr) dismiss(now, from);
+    return Referral{request.token};
+  }
+  // One that comes with the stream has lost its edge, and its mesh has to stay together.
+  const bool is_orphan = presence.receiving && has_room_for(from);
+  if ((roster_.find(from) != nullptr || room_ > 0 || is_orphan) && !draining_) return std::nullopt;
+  return Referral{request.token, draw_elsewhere()};
+}
+
+std::optional<Referral> Tracker::referral_to_shard(Instant now, const Address& from, const Request& request,
+                                                   bool proven) {
+  const bool is_member = roster_.find(from) != nullptr;
+  if (request.presence.relay || (is_member && !(proven && moves_.take(now, 1, kMovesPerSecond))))
+    return std::nullopt;
+  if (proven && !edges_.neighbors_of(now, "").empty() && stranded_.note(now, from)) return std::nullopt;
+  Referral referral{request.token, edges_.take_place(now, request.reach == Reach::kSymmetric)};
+  if (!referral.shard) return std::nullopt;
+  if (!from.browser) referral.others = edges_.draw_others(now, *referral.shard);
+  if (is_member) dismiss(now, from);
+  note_referral(now, stats_.last_from_outside);
+  return referral;
+}
+
 // Whether the viewer was sent on. The reply tells it the event, and does not take it for a member.
 bool Tracker::refer(Instant now, const Address& from, const Request& request, Reply& reply) {
   if (!reply.proven && !request.padded) return false;
-  const bool is_member = roster_.find(from) != nullptr;
-  const bool is_captive = request.reach == Reach::kSymmetric;
-  Referral referral{request.token};
-  if (config_.shard_relay) {
-    // One that comes with the stream has lost its edge, and its mesh has to stay together.
-    const bool is_orphan = request.presence.receiving && has_room_for(from);
-    const bool is_unserved =
-        is_captive && uplink_full_ && request.presence.waiting && !request.presence.receiving;
-    if ((is_member || room_ > 0 || is_orphan) && !draining_ && !is_unserved) return false;
-    // Only the link's trackers know which edges have upload left.
-    if (!is_unserved) referral.shard = draw_elsewhere();
-    if (is_unserved && is_member && reply.proven) dismiss(now, from);
-  } else {
-    if (request.presence.relay || (is_member && !(reply.proven && moves_.take(now, 1, kMovesPerSecond))))
-      return false;
-    if (reply.proven && !edges_.neighbors_of(now, "").empty() && stranded_.note(now, from)) return false;
-    referral.shard = edges_.take_place(now, is_captive);
-    if (!referral.shard) return false;
-    if (!from.browser) referral.others = edges_.draw_others(now, *referral.shard);
-    if (is_member) dismiss(now, from);
-    note_referral(now, stats_.last_from_outside);
-  }
+  const auto referral = config_.shard_relay ? referral_from_shard(now, from, request, reply.proven)
+                                            : referral_to_shard(now, from, request, reply.proven);
+  if (!referral) return false;
   reply.proven = false;
   origin_.on_air(now) ? describe_event(now, from, request, reply) : refuse(Refusal::kNoOrigin, reply);
   send(now, from, reply);
-  send(now, from, referral);
+  send(now, from, *referral);
   ++stats_.referrals;
   return true;
 }
