@@ -556,3 +556,4 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [`page_ladder_mesh` found an HTTP stream still open](ladder-mesh-test-found-a-stream.md)
 - [A UDP encoder between two others was dropped](udp-encoder-between-two-was-dropped.md)
 - [A crowd was kept out of a mesh that had room](crowd-kept-out-of-the-mesh.md)
+- [A partner exported video that came with a replaced key](partner-exported-a-replaced-keys-video.md)

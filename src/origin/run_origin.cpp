@@ -64,6 +64,8 @@ class OriginHost {
         .or_else(warn);
     if (driver_) store_rank(options_.data, partnership_->member().state()).or_else(warn);
     if (options_.on_started) options_.on_started();
+    if (driver_ && options_.api_progress)
+      partnership_->member().election().set_api_progress(options_.api_progress());
     while (stays_for_partners(host_now()) || !(is_finished() || (is_dismissed_ && !loop_.stopping()))) {
       publisher_.has_ended() || loop_.stopping() ? linger() : broadcast();
       // Whoever hears of it may stop us.
@@ -190,6 +192,7 @@ class OriginHost {
 
   void advance(Instant now) {
     if (driver_) driver_->deliver(now, partnership_->member());
+    if (driver_ && options_.take_notes) share_doubts_of_keys(now);
     publisher_.advance(now);
     log_published();
     if (!driver_) return;
@@ -197,6 +200,18 @@ class OriginHost {
       options_.on_standing(partnership_->member().horizon(), partnership_->member().is_relieved(now));
     driver_->dispatch(now, partnership_->member());
     loop_.transmit();
+  }
+
+  // Not only once a second: a partner that has just been heard is about to copy our input.
+  void share_doubts_of_keys(Instant now) {
+    standby::Member& member = partnership_->member();
+    const auto* partner =
+        member.find(now, [](const standby::State& each) { return each.api.key_version > 0; });
+    if (partner != nullptr && partners_key_ < partner->state.api.key_version) {
+      partners_key_ = partner->state.api.key_version;
+      exchange_standby_status(now);
+    }
+    for (const Note& note : options_.take_notes()) member.copier().note_term(note);
   }
 
   // Each line must be out before its segment's first push.
@@ -366,6 +381,7 @@ class OriginHost {
   Instant stop_seen_ = kNever;
   Instant stop_at_ = kNever;
   std::optional<EventTime> missed_end_;  // As in Serving, if we stood by then.
+  std::uint32_t partners_key_ = 0;
   bool is_dismissed_ = false;
   bool has_all_ = true;
   bool rests_ = false;

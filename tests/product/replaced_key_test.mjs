@@ -1,6 +1,6 @@
 // Video that came with a replaced stream key fails its own event's export, however late its server hears of that.
 import assert from "node:assert/strict";
-import { readdirSync } from "node:fs";
+import { readdirSync, rmSync } from "node:fs";
 import { join } from "node:path";
 import { describe } from "node:test";
 
@@ -58,6 +58,31 @@ describe("An encoder that a server admitted without etcd", { concurrency: true }
     });
     await expectNamed(day, show);
     assert.deepEqual(blamed(show), ["1.oldkey"]);
+  });
+
+  story("is named by a partner that copies its input before etcd is back", async (day, show) => {
+    await playUnheard(day, () => setKey(day, "the-next-crews-key"));
+    await day.start(0);
+    await until("the partner's export has it, and says so", async () => {
+      rmSync(join(show.folder, "copied.ts"), { force: true });
+      const program = show.mixcast("archive", "export", "--data", "data0", "--out", "copied.ts");
+      return (await program.exited) === 1 && /may have used a replaced stream key/.test(program.err);
+    });
+    signalEtcd(day, "SIGCONT");
+    await expectNamed(day, show);
+  });
+
+  story("is no hole at a partner once its key proves to have been replaced only later", async (day, show) => {
+    await playUnheard(day);
+    await day.pair.servers[1].stop();
+    signalEtcd(day, "SIGCONT");
+    await day.start(0);
+    await setKey(day, "the-next-crews-key");
+    signalEtcd(day, "SIGSTOP");
+    await day.start(1);
+    await until("the partner hears of the doubt", () => readdirSync(join(show.folder, "data0")).some((name) => name.endsWith(".oldkey")));
+    signalEtcd(day, "SIGCONT");
+    await day.expectExport(0, (await day.ask(0, "POST", "events/1/end")).recording, 1);
   });
 
   story("is a hole until its server knows, and none if its key was replaced only later", async (day, show) => {

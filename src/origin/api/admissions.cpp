@@ -1,6 +1,7 @@
 #include "origin/api/admissions.h"
 
 #include "base/crypto/hex.h"
+#include "origin/archive/disk.h"
 
 namespace mixcast::api {
 namespace {
@@ -8,6 +9,10 @@ namespace {
 constexpr Duration kClockDoubt = 2s;
 
 EventTime by_wall_clock(Instant time) { return wall_clock() - (host_now() - time); }
+
+Note doubt_of(const AdmittedEncoder& encoder) {
+  return {NoteKind::kOldKey, encoder.time.time_since_epoch() / 1ms};
+}
 
 bool is_stored(const Ledger& blamed, const Path& data) {
   const auto stored = read_ledger(data);
@@ -17,12 +22,14 @@ bool is_stored(const Ledger& blamed, const Path& data) {
 
 }  // namespace
 
-Result<Ledger> Admissions::judge(const Snapshot& now, const Ledger& events, Duration clock_offset) const {
+Result<Ledger> Admissions::judge(const Snapshot& now, const Ledger& events, Duration clock_offset) {
   Ledger found;
   if (now.lacks_key) return found;
   const auto all = list_admissions(data_);
   if (!all) return fail("{}", all.error());
-  for (const auto& [file, time, digest] : *all) {
+  for (const AdmittedEncoder& encoder : *all) {
+    const auto& [file, time, digest] = encoder;
+    bool had_old_key = false;
     bool is_settled = now.current_at > kLongAgo;
     if (digest == sha256_hex(bytes_of(now.stream_key))) {
       is_settled = time < by_wall_clock(now.key_checked_at);
@@ -32,11 +39,35 @@ Result<Ledger> Admissions::judge(const Snapshot& now, const Ledger& events, Dura
       auto blamed = blame(time + clock_offset, events);
       if (!blamed) return blamed;
       found.add(*blamed);
+      had_old_key = true;
       is_settled = is_stored(*blamed, data_);
     }
-    if (is_settled) ::unlink(file.c_str());
+    if (is_settled) settle(encoder, had_old_key);
   }
   return found;
+}
+
+void Admissions::settle(const AdmittedEncoder& encoder, bool had_old_key) {
+  const Note doubt = doubt_of(encoder);
+  const std::scoped_lock lock{mutex_};
+  if (had_old_key || doubts_.contains(doubt) || is_there(data_ / name_of(doubt))) {
+    const Note verdict = had_old_key ? doubt : Note{NoteKind::kMet, doubt.number};
+    if (!write_note(data_, verdict)) return;
+    untold_.push_back(verdict);
+  }
+  ::unlink(encoder.file.c_str());
+}
+
+void Admissions::doubt_all() {
+  const std::scoped_lock lock{mutex_};
+  for (const AdmittedEncoder& each : list_admissions(data_).value_or(std::vector<AdmittedEncoder>{})) {
+    doubts_.insert(untold_.emplace_back(doubt_of(each)));
+  }
+}
+
+std::vector<Note> Admissions::take_notes() {
+  const std::unique_lock lock{mutex_, std::try_to_lock};
+  return lock ? std::exchange(untold_, {}) : std::vector<Note>{};
 }
 
 // A server that had missed an End too may have stored that video in the event before.

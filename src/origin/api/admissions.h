@@ -1,5 +1,7 @@
 #pragma once
 
+#include <mutex>
+
 #include "origin/api/settings_store.h"
 #include "origin/archive/admitted.h"
 #include "origin/archive/ledger.h"
@@ -15,14 +17,23 @@ class Admissions {
   [[nodiscard]] Path folder() const { return admitted_in(data_); }
   // Gives `old_key` for each event in which one came after its key had been replaced. Its file stays until
   // the ledger on the disk says so. `clock_offset` is the event clock less the wall clock.
-  [[nodiscard]] Result<Ledger> judge(const Snapshot& now, const Ledger& events, Duration clock_offset) const;
+  [[nodiscard]] Result<Ledger> judge(const Snapshot& now, const Ledger& events, Duration clock_offset);
+  // Once a partner shows that this server has missed a change of the key. Partners copy the input of those
+  // that are yet to be judged, and so must hear of the doubt. Any thread may call these two.
+  void doubt_all();
+  [[nodiscard]] std::vector<Note> take_notes();
   // When the key changes: etcd still had the last one then, whatever a partner's clock says.
   void note_old_key_held(Instant at) { old_key_held_at_ = at; }
 
  private:
   [[nodiscard]] Result<Ledger> blame(EventTime time, const Ledger& events) const;
 
+  void settle(const AdmittedEncoder& encoder, bool had_old_key);
+
   Path data_;
+  std::mutex mutex_;  // For the next two, and for removing a file.
+  std::set<Note> doubts_;
+  std::vector<Note> untold_;
   Instant old_key_held_at_ = kLongAgo;
 };
 

@@ -9,9 +9,10 @@
 namespace mixcast {
 namespace {
 
-constexpr std::array kExtensions{".end",    ".stop",  ".reached", ".break",  ".floor", ".began", ".open",
-                                 ".closed", ".over",  ".time",    ".leave",  ".ahead", ".seen",  ".cutoff",
-                                 ".met",    ".blank", ".blind",   ".opened", ".free",  ".apart", ".goodbye"};
+constexpr std::array kExtensions{".end",  ".stop",   ".reached", ".break", ".floor", ".began",
+                                 ".open", ".closed", ".over",    ".time",  ".leave", ".ahead",
+                                 ".seen", ".cutoff", ".met",     ".blank", ".blind", ".opened",
+                                 ".free", ".apart",  ".goodbye", ".oldkey"};
 
 Path path_of(const Path& folder, const Note& note) { return folder / name_of(note); }
 

@@ -38,13 +38,14 @@ enum class NoteKind {
   kAhead,   // It is open, and had input beyond this segment, at which its successor ended the event.
   kSeen,    // A partner, etcd, a tracker or a viewer told of this segment, and it was not here.
   kCutOff,  // From this millisecond on, a server may have been replaced without hearing of it.
-  kMet,     // Voids the kCutOff, the kBlind and the kApart with this number.
+  kMet,     // Voids the kCutOff, the kBlind, the kApart and the kOldKey with this number.
   kBlank,   // The kCutOff with this number holds for good until `time`, when a server came with another disk.
   kBlind,   // At this millisecond, neither etcd nor every partner could tell whether the event had begun.
   kOpened,  // At this millisecond a server entered an event. Kept input from then on is not the last event's.
   kFree,    // The run that begins with this segment needed no ticket.
   kApart,   // From this millisecond on, a partner was not heard, and may have read input that we lack.
   kGoodbye,  // At this millisecond an encoder closed its connection, which a line that fails does not.
+  kOldKey,   // At this millisecond a server that missed a change of the stream key admitted an encoder.
   kSpare,    // Only between partners: what a file of spares holds. See origin/failover/host/spare_store.h.
 };
 

@@ -83,6 +83,8 @@ class Director {
   void connect_standby(OriginOptions& origin) {
     origin.take_request = [&](Term term) { return controls_.orders.take_request(host_now(), term); };
     origin.api_progress = [&] { return standby::ApiProgress{controls_.store->now()->settings.key_version}; };
+    if (controls_.admissions)
+      origin.take_notes = std::bind_front(&api::Admissions::take_notes, &*controls_.admissions);
     origin.on_standing = [&](const Horizon& horizon, bool partner_acts) {
       page_.set_horizon(horizon);
       page_.set_standing_by(partner_acts);

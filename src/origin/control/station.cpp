@@ -116,6 +116,8 @@ void Station::tell_of_close(EventNumber event, EventId recording) {
 }
 
 void Station::note_standby(const standby::Status& status) {
+  if (controls_.admissions && status.partners_api.key_version > controls_.store->now()->settings.key_version)
+    controls_.admissions->doubt_all();
   if (std::exchange(partners_, status.partners_api) != status.partners_api)
     controls_.store->note_partners(partners_);
   if (std::exchange(heard_, status.heard) != status.heard) controls_.events->note_heard(heard_);

@@ -27,15 +27,22 @@ std::set<std::string> name_old_keys(const Path& folder, std::span<const Clip> pl
                     "that had missed the change",
                     event));
   }
+  std::vector<EventTime> unjudged;
   for (const auto& [file, time, digest] : *admitted) {
     // A server that is in touch judges it within that time.
-    const bool is_new = std::chrono::abs(wall_clock() - time) <= 2s;
-    if (is_new || playlist.empty() || time > playlist.back().born + kUsualSkew ||
+    if (std::chrono::abs(wall_clock() - time) > 2s) unjudged.push_back(time);
+  }
+  for (const Note& note : catalog.notes().unsettled(NoteKind::kOldKey)) {
+    const EventTime time{note.number * 1ms};
+    if (!(*ledger)[std::min(ledger->running_at(time), ledger->newest())].old_key) unjudged.push_back(time);
+  }
+  for (const EventTime time : unjudged) {
+    if (playlist.empty() || time > playlist.back().born + kUsualSkew ||
         catalog.ended_between(time, playlist.front().born))
       continue;
     named.insert(
-        fmt::format("the encoder that came at {} may have used a replaced stream key; run this server "
-                    "until it has reached etcd or its partner",
+        fmt::format("the encoder that came at {} may have used a replaced stream key; run the servers "
+                    "until they have reached etcd",
                     to_local_time(time)));
   }
   return named;

@@ -172,12 +172,14 @@ bool Copier::still_counts(const Note& note, const Notes& theirs, const Numbers& 
   using enum NoteKind;
   if (note.kind == kSpare) return shelf_.lacks(note.number) || note.term != 0;
   if (note.kind == kSeen) return shelf_.lacks(note.number) && !contains(offered, note.number);
-  if (note.kind == kCutOff || note.kind == kApart) return !theirs.of_terms.contains({kMet, note.number});
+  if (note.kind == kCutOff || note.kind == kApart || note.kind == kOldKey)
+    return !theirs.of_terms.contains({kMet, note.number});
   const auto is_kept = [&](const Note& each) { return each.kind == kBlank && each.number == note.number; };
   if (note.kind == kBlind)
     return !theirs.of_terms.contains({kMet, note.number}) || std::ranges::any_of(theirs.of_terms, is_kept);
   const auto is_voided = [&](const Note& each) {
-    return (each.kind == kCutOff || each.kind == kBlind || each.kind == kApart) && each.number == note.number;
+    return (each.kind == kCutOff || each.kind == kBlind || each.kind == kApart || each.kind == kOldKey) &&
+           each.number == note.number;
   };
   return note.kind != kMet || std::ranges::any_of(theirs.of_terms, is_kept) ||
          std::ranges::any_of(shelf_.notes().of_terms, is_voided) || std::ranges::any_of(unstored_, is_voided);
