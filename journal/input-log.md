@@ -35,6 +35,8 @@ Power cuts were not tried, apart from a unit test of a log with unwritten pages.
 
 ## What it does not cover
 
+The first two were [taken up later](input-that-is-lost.md).
+
 - Plain stdin does not pass through `mixcast-ingest`. A crash just after a stall can still cost the second whose date is in doubt.
 - The spool holds 128 MB, and then makes the encoder wait. An adoption reads the log into memory, so it needs some bound.
 - The log has no checksums.

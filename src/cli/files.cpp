@@ -123,11 +123,12 @@ Result<> export_take(const ArchiveFlags& flags) {
 }
 
 Result<> export_excerpt(const ArchiveFlags& flags) {
-  return Recording::open(flags.data, flags.excerpt).and_then([&](Recording recording) {
+  Excerpt excerpt = flags.excerpt;
+  excerpt.is_verbatim = flags.out.empty() && flags.site.empty() && flags.rung.empty();
+  return Recording::open(flags.data, excerpt).and_then([&](Recording recording) {
     const auto play = [&](const SegmentVisitor& visit) {
-      return recording.play(visit, flags.out.empty() && flags.site.empty() && flags.rung.empty()
-                                       ? joiner::Stamps::kAsRead
-                                       : joiner::Stamps::kContinued);
+      return recording.play(visit,
+                            excerpt.is_verbatim ? joiner::Stamps::kAsRead : joiner::Stamps::kContinued);
     };
     const Result<> written = write_out(play, flags);
     const Result<> whole = judge(recording, flags);

@@ -17,6 +17,8 @@ struct ConnectionMark {
     // Between these two, a new mixcast-ingest repeats the log of one that has crashed.
     kReplayBegins = 4,
     kReplayEnds = 5,
+    kInputMissing = 6,  // Here something had arrived that mixcast-ingest could not pass on.
+    kEdited = 7,        // Never in the pipe: see lead_in.h.
   };
 
   Kind kind = Kind::kBegan;

@@ -57,6 +57,12 @@ void Cutter::handle_end() {
   cut();
 }
 
+void Cutter::backdate(Instant born) {
+  open_.born = std::min(open_.born, born);
+  tables_.born = std::min(tables_.born, born);
+  for (Held& each : held_) each.born = std::min(each.born, born);
+}
+
 void Cutter::go_on_after(ByteView packets) {
   saw_keyframe_ = true;
   for (const TsPacket packet : ts_packets(packets)) handle_packet({}, {}, packet);

@@ -26,6 +26,8 @@ class Cutter {
   void expect_more(Instant now) { tables_since_ = held_since_ = now; }
   // Call it only after handing over all the input there is, or after expect_more().
   void handle_wakeup(Instant now);
+  // What it has yet to cut has proved to be no younger than that.
+  void backdate(Instant born);
   // Cuts all that it has. More may follow.
   void handle_end();
   // Before any packet: they will go on from these, which have been cut elsewhere.

@@ -2,12 +2,13 @@
 
 #include <set>
 
+#include "media/connection.h"
 #include "media/latest_tables.h"
 
 namespace mixcast {
 namespace {
 
-// An input that has no picture for longer has none.
+// An input may have no picture for hours. Its event does not begin earlier than this before the first.
 constexpr Duration kLongestHeadStart = 1min;
 constexpr std::size_t kMostCuts = 1024;
 
@@ -15,7 +16,8 @@ constexpr std::size_t kMostCuts = 1024;
 bool may_be_track(int pid) { return pid >= 0x20 && pid < 0x1ffb; }
 
 void append(std::vector<Cut>& cuts, Instant born, const TsPacket& packet) {
-  if (cuts.empty() || cuts.back().size == kMaxSegmentBytes || born - cuts.back().born > 100ms)
+  if (cuts.empty() || cuts.back().size == kMaxSegmentBytes - kTsPacketBytes ||
+      born - cuts.back().born > 100ms)
     cuts.push_back({born, cuts.empty()});
   cuts.back().media.insert(cuts.back().media.end(), packet.bytes().begin(), packet.bytes().end());
   cuts.back().size += kTsPacketBytes;
@@ -34,16 +36,19 @@ void LeadIn::add(Instant born, ByteView packets) {
     if (packet.pid() == reader_.video_pid()) loss_.pictures += static_cast<int>(reading.begun.size());
     const bool is_unlisted = reading.track == nullptr && !reading.is_table && may_be_track(packet.pid());
     needs_editing_ |= !packet.payload().empty() && (is_unlisted || reading.is_video);
-    if (!has_given_up_ && (packet.payload().empty() || !reading.is_video)) append(cuts_, born, packet);
+    if (packet.payload().empty() || !reading.is_video) append(cuts_, born, packet);
   }
-  if (cuts_.size() > kMostCuts || (!cuts_.empty() && born - cuts_.front().born > kLongestHeadStart) ||
-      (needs_editing_ && !may_edit_))
-    give_up();
+  while (cuts_.size() > kMostCuts || (cuts_.size() > 1 && born - cuts_.front().born > kLongestHeadStart)) {
+    too_early_ += cuts_[1].born - cuts_[0].born;
+    cuts_.erase(cuts_.begin());
+    needs_editing_ = true;
+  }
 }
 
-void LeadIn::give_up() {
-  has_given_up_ = true;
-  cuts_.clear();
+bool LeadIn::is_marked(ByteView cut) {
+  if (cut.size() < kTsPacketBytes) return false;
+  const auto mark = ConnectionMark::parse(TsPacket{cut.last(kTsPacketBytes)});
+  return mark && mark->kind == ConnectionMark::Kind::kEdited;
 }
 
 // It then has the first tables that came, and what they list besides video, each from the start of a unit.
@@ -54,7 +59,7 @@ void LeadIn::end(ByteView tables) {
     if (!first.tables().complete()) first.observe(cut.media);
   }
   if (!first.tables().complete()) first.observe(tables);
-  if (!first.tables().complete()) return give_up();
+  if (!first.tables().complete()) return cuts_.clear();
   std::vector<Cut> edited;
   for (const Bytes lacked = first.lacked_by({}); const TsPacket packet : ts_packets(lacked))
     append(edited, cuts_.front().born, packet);
@@ -67,11 +72,16 @@ void LeadIn::end(ByteView tables) {
     }
   }
   cuts_ = std::move(edited);
+  if (may_edit_) return;
+  for (const Bytes mark = ConnectionMark{ConnectionMark::Kind::kEdited}.packet(); Cut & cut : cuts_) {
+    cut.media.insert(cut.media.end(), mark.begin(), mark.end());
+    cut.size += mark.size();
+  }
 }
 
 std::vector<Cut> LeadIn::take_early_sound() {
   if (loss_.sound <= kPriming) cuts_.clear();
-  if (!cuts_.empty()) loss_.sound = 0s;
+  if (!cuts_.empty()) loss_.sound = std::min(loss_.sound, too_early_);
   return std::exchange(cuts_, {});
 }
 

@@ -16,8 +16,10 @@ class LeadIn {
     int pictures = 0;
   };
 
-  // Without this the input is recorded byte for byte, so its sound is kept only if nothing must be cut out.
+  // Without this the stored stream must be the input, byte for byte. So where pictures had to be cut out of
+  // the sound, its cuts are marked, and only a file that is made of that stream gets them.
   void allow_editing() { may_edit_ = true; }
+  [[nodiscard]] static bool is_marked(ByteView cut);
   void add(Instant born, ByteView packets);
   // At the keyframe, with the tables that lead it.
   void end(ByteView tables);
@@ -26,15 +28,13 @@ class LeadIn {
   [[nodiscard]] const Loss& loss() const { return loss_; }
 
  private:
-  void give_up();
-
   StreamReader reader_;
   std::optional<int> measured_pid_;
   Loss loss_;
   std::vector<Cut> cuts_;
   bool may_edit_ = false;
   bool needs_editing_ = false;
-  bool has_given_up_ = false;
+  Duration too_early_{};
 };
 
 }  // namespace mixcast

@@ -2,8 +2,6 @@
 
 #include <fcntl.h>
 
-#include "platform/os/backlog.h"
-
 namespace mixcast {
 namespace {
 
@@ -11,8 +9,10 @@ namespace {
 constexpr int kPipeBytes = 1 << 20;
 constexpr std::size_t kMaxHeldBytes = 32 << 20;  // Beyond this the source has to wait.
 constexpr Duration kWarningInterval = 10s;
-// A source that falls silent again leaves the doubt open, but its input is due on the disk.
+// A source that falls silent again leaves the doubt open, but its input is due at the viewers.
 constexpr Duration kLongestDoubt = 1s;
+// What mixcast-ingest has not logged is due on the disk sooner.
+constexpr Duration kLongestUnlogged = 100ms;
 constexpr Duration kNoticeableStall = 500ms;
 constexpr Duration kUnplayableLag = 1s;
 constexpr Duration kLongestLag = 2s;
@@ -80,7 +80,8 @@ Result<> Ingest::advance(Instant now, bool readable) {
   if (!dater_.in_doubt() || (!doubted_.empty() && now - doubted_.front().read > kLongestDoubt))
     release_doubted(now);
   Result<> outcome = readable ? read(now) : Result<>{};
-  if (!doubted_.empty()) cutter_.expect_more(now);
+  if (!is_logged_ && !doubted_.empty() && now - doubted_.front().read >= kLongestUnlogged) guess_doubted(now);
+  if (doubted_.size() > guessed_) cutter_.expect_more(now);
   cutter_.handle_wakeup(now);
   collect_cuts();
   warn_of_oddities(now);
@@ -116,7 +117,10 @@ bool Ingest::is_behind(Instant now) const {
 }
 
 void Ingest::close(Instant now) {
-  if (has_backlog()) leave_backlog();
+  // A file loses nothing. And what mixcast-ingest has written a moment ago may be from after the End.
+  if (has_backlog())
+    leave_backlog(lseek(fd_, 0, SEEK_CUR) < 0 &&
+                  unread_bytes(fd_) >= (is_logged_ ? buffer_.size() : kBacklogBytes));
   finish(now);
 }
 
@@ -125,6 +129,7 @@ void Ingest::catch_up_and_close() { hurry(host_now() + kLongestCatchingUp); }
 void Ingest::save_backlog(Instant until) {
   holds_cuts_ = false;
   cuts_.clear();
+  undated_.clear();
   held_bytes_ = 0;
   hurry(std::max(until, host_now() + kLongestCatchingUp));
 }
@@ -167,13 +172,19 @@ bool Ingest::owes_backlog(Instant now) {
 bool Ingest::has_patience(Instant now, bool waits_for_room) {
   if (!read_since_end_ || (reading() ? unread_bytes(fd_) > 0 : waits_for_room)) last_progress_ = now;
   read_since_end_ = read_since_end_.value_or(0);
-  if (*read_since_end_ > kMostBacklogBytes || now - last_progress_ > kLongestHalt) leave_backlog();
+  if (*read_since_end_ > most_backlog_ || now - last_progress_ > kLongestHalt) leave_backlog(true);
   return !has_left_backlog_;
 }
 
-void Ingest::leave_backlog() {
+void Ingest::leave_backlog(bool is_certain) {
+  const bool stays_in_log = is_logged_ && !read_since_end_;
   if (!std::exchange(has_left_backlog_, true))
-    warnings_.emplace_back(is_logged_ && !read_since_end_ && !writer_is_paused() ? kLeftInLog : kUnread);
+    warnings_.emplace_back(stays_in_log && !writer_is_paused() ? kLeftInLog : kUnread);
+  if (is_certain && !stays_in_log && !std::exchange(lacks_backlog_, true)) note_loss(kNever);
+}
+
+void Ingest::note_loss(Instant at) {
+  if (on_loss_ && last_born_ != kLongAgo) on_loss_(std::min(last_born_, at));
 }
 
 void Ingest::finish(Instant now) {
@@ -200,10 +211,11 @@ void Ingest::collect_cuts() {
       warnings_.push_back(
           fmt::format("left out {} pictures that came before the encoder's first keyframe", count));
     cut->source = std::exchange(next_source_, next_source_.plus(cut->size));
+    last_born_ = cut->born;
     if (on_cut_) on_cut_(*cut);
     if (!holds_cuts_) continue;
     held_bytes_ += cut->size;
-    cuts_.push_back(std::move(*cut));
+    guessed_ > 0 ? undated_.push_back(std::move(*cut)) : cuts_.push_back(std::move(*cut));
   }
 }
 
@@ -297,7 +309,7 @@ void Ingest::take(Instant now, Instant read, const TsPacket& packet) {
 }
 
 void Ingest::take_mark(Instant now, ConnectionMark mark) {
-  is_logged_ = true;
+  if (!std::exchange(is_logged_, true)) most_backlog_ += 2 * spool_room();
   framer_.set_medium(TsFramer::Medium::kNetwork);  // A crash may tear a packet.
   release_doubted(now);
   cutter_.handle_end();
@@ -306,15 +318,33 @@ void Ingest::take_mark(Instant now, ConnectionMark mark) {
     dater_.note_connection(mark.at);
     cutter_.begin_stream();
   }
+  if (mark.kind == ConnectionMark::Kind::kInputMissing) note_loss(mark.at);
   mark.place = next_source_;
   if (on_mark_) on_mark_(mark);
 }
 
+// A backlog proves itself within milliseconds, so one that has not is most likely live. Only the keeper's
+// copy has that guess for its date.
+void Ingest::guess_doubted(Instant now) {
+  collect_cuts();
+  for (; guessed_ < doubted_.size(); ++guessed_)
+    cutter_.handle_packet(now, doubted_[guessed_].read, TsPacket{doubted_[guessed_].bytes});
+}
+
 void Ingest::release_doubted(Instant now) {
   const bool live = dater_.take_retraction();
-  if (!doubted_.empty()) announce_doubt(fd_, false);
-  for (const Doubted& each : std::exchange(doubted_, {}))
+  if (doubted_.empty()) return;
+  announce_doubt(fd_, false);
+  if (guessed_ > 0) collect_cuts();
+  for (Cut& cut : std::exchange(undated_, {})) {
+    const auto first = std::ranges::lower_bound(doubted_, cut.born, {}, &Doubted::read);
+    if (!live && first != doubted_.end()) cut.born = std::min(cut.born, first->dated);
+    cuts_.push_back(std::move(cut));
+  }
+  if (guessed_ > 0 && !live) cutter_.backdate(doubted_[guessed_ - 1].dated);
+  for (const Doubted& each : std::span{doubted_}.subspan(std::exchange(guessed_, 0)))
     cutter_.handle_packet(now, live ? each.read : each.dated, TsPacket{each.bytes});
+  doubted_.clear();
 }
 
 Result<> Ingest::end(Instant now) {

@@ -12,6 +12,7 @@
 #include "media/log_rest.h"
 #include "media/ts_framer.h"
 #include "origin/status/holdup.h"
+#include "platform/os/backlog.h"
 #include "platform/os/system.h"
 
 namespace mixcast {
@@ -28,6 +29,8 @@ class Ingest {
   void keep_early_sound(std::function<void(const Cut&)> keep) { on_early_sound_ = std::move(keep); }
   // It hears when an encoder comes or goes, after the cuts that precede that and before those that follow.
   void keep_marks(std::function<void(const ConnectionMark&)> keep) { on_mark_ = std::move(keep); }
+  // It hears that input has arrived and is lost, with the birth of the last cut before that.
+  void keep_losses(std::function<void(Instant)> keep) { on_loss_ = std::move(keep); }
   // After every sleep, with whether interest() was ready. It fails, and ends, on input that is not MPEG-TS
   // or cannot be read.
   Result<> advance(Instant now, bool readable);
@@ -78,11 +81,13 @@ class Ingest {
   bool has_patience(Instant now, bool waits_for_room);
   void hurry(Instant until);
   void read_backlog_and_close(Instant until);
-  void leave_backlog();
+  void leave_backlog(bool is_certain = false);
+  void note_loss(Instant at);
   void finish(Instant now);
   Result<> read(Instant now);
   void take(Instant now, Instant read, const TsPacket& packet);
   void take_mark(Instant now, ConnectionMark mark);
+  void guess_doubted(Instant now);
   void release_doubted(Instant now);
   Result<> end(Instant now);
   void begin();
@@ -95,6 +100,7 @@ class Ingest {
   std::function<void(Cut&)> on_cut_;
   std::function<void(const Cut&)> on_early_sound_;
   std::function<void(const ConnectionMark&)> on_mark_;
+  std::function<void(Instant)> on_loss_;
   std::function<bool()> writer_is_paused_;
   Instant last_awake_;
   Instant awake_by_ = kLongAgo;
@@ -103,6 +109,9 @@ class Ingest {
   TsFramer framer_;
   ReplayFilter replays_;
   std::vector<Doubted> doubted_;
+  // So many of those have been cut already, as if they were live. Their cuts wait here for their dates.
+  std::size_t guessed_ = 0;
+  std::vector<Cut> undated_;
   Cutter cutter_;
   TakeOffset next_source_;
   std::deque<Cut> cuts_;
@@ -114,6 +123,9 @@ class Ingest {
   Instant last_progress_ = kLongAgo;
   bool writer_was_idle_ = false;  // Since the End or the stop.
   bool has_left_backlog_ = false;
+  bool lacks_backlog_ = false;  // For certain.
+  std::size_t most_backlog_ = kMostBacklogBytes;
+  Instant last_born_ = kLongAgo;
   bool is_logged_ = false;  // By mixcast-ingest.
   bool holds_cuts_ = true;
   bool ended_ = false;

@@ -7,7 +7,6 @@
 #include "origin/ingest/stage.h"
 #include "platform/os/backlog.h"
 #include "platform/os/pipe.h"
-#include "tests/support/known_issue.h"
 #include "tests/support/packets.h"
 
 namespace mixcast::ingest {
@@ -54,7 +53,8 @@ TEST(Spool, TheOriginIsToldOfABacklogUntilItsLastByteIsInThePipe) {
   EXPECT_FALSE(announced_after);
 }
 
-TEST(Spool, ItHasRoomHoweverLongTheOriginIsHeldUp) {
+// The first line of the log, when so much comes for an origin that does not read.
+std::string news_after(std::size_t bytes, std::size_t room) {
   const auto before = std::signal(SIGPIPE, SIG_IGN);
   const Bytes video = testing::frame(1000);
   std::string news;
@@ -62,9 +62,9 @@ TEST(Spool, ItHasRoomHoweverLongTheOriginIsHeldUp) {
     Diverted origin{STDOUT_FILENO};
     const Diverted log{STDERR_FILENO};
     std::atomic<bool> over = false;
-    Spool spool{{}};
+    Spool spool{{}, room};
     const std::jthread encoder{[&] {
-      for (std::size_t sent = 0; sent < kMostBacklogBytes && !over; sent += video.size()) spool.write(video);
+      for (std::size_t sent = 0; sent < bytes && !over; sent += video.size()) spool.write(video);
       tell("all was taken");
     }};
     news = log.read(4096);
@@ -72,8 +72,17 @@ TEST(Spool, ItHasRoomHoweverLongTheOriginIsHeldUp) {
     origin.hang_up();
   }
   std::signal(SIGPIPE, before);
-  EXPECT_THAT(news, ::testing::ContainsRegex("^(lost the room|all was taken)"));
-  known_issue([&] { EXPECT_EQ(news, "all was taken\n"); });
+  return news;
+}
+
+TEST(Spool, ItHasRoomWhileTheMachineHas) {
+  constexpr std::size_t kBytes = 320 << 20;
+  if (spool_room() < kBytes) GTEST_SKIP() << "This machine has under 2.5 GB.";
+  EXPECT_EQ(news_after(kBytes, spool_room()), "all was taken\n");
+}
+
+TEST(Spool, ItSaysWhenItHasNoRoom) {
+  EXPECT_THAT(news_after(4 << 20, 1 << 20), ::testing::StartsWith("lost the room"));
 }
 
 }  // namespace

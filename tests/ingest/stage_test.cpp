@@ -52,7 +52,7 @@ std::vector<std::pair<ConnectionMark::Kind, bool>> marks_in(ByteView output) {
 }
 
 TEST_F(Staging, AnEncoderThatWaitsForTheOriginIsNotSilent) {
-  std::optional<Stage> stage{std::in_place};
+  std::optional<Stage> stage{std::in_place, InputPlan{}, "", 128 << 20};
   bool hung_up = false;
   auto first = stage->claim("the first", [&] { hung_up = true; });
   std::atomic<bool> is_last = false;

@@ -2,6 +2,7 @@
 
 #include <fstream>
 
+#include "base/crypto/crypto.h"
 #include "origin/ingest/whip/session.h"
 #include "tests/support/scratch.h"
 
@@ -41,6 +42,23 @@ TEST(WhipSession, AudioThatIsNotConvertedAtTheEndIsLogged) {
   const auto says_so = ::testing::HasSubstr("lost the last audio of a publisher");
   EXPECT_THAT(log_with("sleep 30"), says_so);
   EXPECT_THAT(log_with("sed d"), ::testing::Not(says_so));
+}
+
+TEST(WhipSession, AudioThatIsNotConvertedIsMarkedForTheExport) {
+  const FakeFfmpeg fake{"sleep 30"};
+  auto remuxer = Remuxer::start(true, {});
+  ::testing::internal::CaptureStdout();
+  {
+    Stage stage{{.marks_connections = true}};
+    const Offer offer{.sections = {{.kind = "video", .payload_type = 96}}};
+    Session{"a publisher", offer, std::move(remuxer.value()), stage.claim("a publisher", [] {})}.finish(
+        host_now());
+  }
+  const std::string stream = ::testing::internal::GetCapturedStdout();
+  EXPECT_TRUE(std::ranges::any_of(ts_packets(bytes_of(stream)), [](const TsPacket& packet) {
+    return ConnectionMark::parse(packet).value_or(ConnectionMark{}).kind ==
+           ConnectionMark::Kind::kInputMissing;
+  }));
 }
 
 TEST(WhipSession, AnotherConverterDeliversWhatOneThatHangsHasKept) {

@@ -126,6 +126,31 @@ TEST_F(Cutting, TheSoundOfAnEncoderThatIsJoinedMidwayIsKept) {
   EXPECT_EQ(cutter.left_out().sound, 0s);
 }
 
+TEST_F(Cutting, TheSoundOfAStreamThatMustStayAsItIsIsKeptAndMarked) {
+  write(join({tables(), frame(1)}));
+  for (int i = 0; i < 20; ++i) write(timed_sound(i), 128ms);
+  write(keyframe(5));
+
+  Bytes kept;
+  for (const Cut& cut : cutter.take_early_sound()) {
+    EXPECT_TRUE(LeadIn::is_marked(cut.media));
+    kept = join({kept, cut.media});
+  }
+  EXPECT_EQ(read_units(kept).size(), 20);
+  EXPECT_EQ(cutter.left_out().sound, 0s);
+}
+
+TEST_F(Cutting, OfLongSoundWithoutAPictureTheLastMinuteIsKept) {
+  write(tables());
+  for (int i = 0; i < 750; ++i) write(timed_sound(i), 128ms);
+  write(keyframe(5));
+
+  Bytes kept;
+  for (const Cut& cut : cutter.take_early_sound()) kept = join({kept, cut.media});
+  EXPECT_NEAR(to_seconds(std::ssize(read_units(kept)) * 128ms), 60, 1);
+  EXPECT_NEAR(to_seconds(cutter.left_out().sound), 36, 1);
+}
+
 TEST_F(Cutting, AKeyframeTakesItsTablesFromTheEndOfTheWriteBefore) {
   write(keyframe(5));
   write(join({frame(4), tables()}));

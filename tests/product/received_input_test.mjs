@@ -138,6 +138,32 @@ async function joinedMidway(show) {
   assert.deepEqual(await framesOf(show, "all.mkv", "a:0"), await framesOf(show, "clip.ts", "a:0"));
 }
 
+async function stdinJoinedMidway(show) {
+  await show.makeClip("whole.ts", 4, 60, "-b:v 100k -pes_payload_size 0");
+  const whole = readFileSync(join(show.folder, "whole.ts"));
+  writeFileSync(join(show.folder, "clip.ts"), whole.subarray(188 * Math.floor(whole.length / 188 / 6)));
+  const origin = await show.broadcast("--input", "-", "--no-port-mapping");
+  origin.child.stdin.end(readFileSync(join(show.folder, "clip.ts")));
+  await succeeds(origin);
+  await exported(show, "--out all.mkv");
+  assert.deepEqual(await framesOf(show, "all.mkv", "v:0"), (await framesOf(show, "whole.ts", "v:0")).slice(60));
+  assert.deepEqual(await framesOf(show, "all.mkv", "a:0"), await framesOf(show, "clip.ts", "a:0"));
+  await exported(show, ">stream.ts");
+  const stream = readFileSync(join(show.folder, "stream.ts"));
+  assert.ok(stream.length > whole.length / 3 && stream.equals(whole.subarray(-stream.length)));
+}
+
+async function stopWhileTheInputIsPaused(show) {
+  await show.makeClip("clip.ts", 3, 30, "-b:v 100k");
+  const origin = await show.broadcast("--input", `udp://${show.origin}:9000`, "--no-port-mapping");
+  await until("its input has a label", () => existsSync(join(show.data, "ahead/take")));
+  process.kill(childOf(origin), "SIGSTOP");
+  await sendByUdp(show, readFileSync(join(show.folder, "clip.ts")));
+  await origin.stop();
+  await exported(show, "--out all.mkv");
+  await assertHasClip(show, "all.mkv");
+}
+
 // FFmpeg holds more of them than the source can wait for.
 async function slidesWithARung(show) {
   await succeeds(show.ffmpeg("-f lavfi -i testsrc2=s=320x180:r=2 -f lavfi -i sine -t 6 -c:v libx264 -g 4 -c:a aac clip.ts"));
@@ -154,6 +180,8 @@ test("received input", { concurrency: 3 }, (t) =>
     t.test("a backlog outlives a stop", () => Show.of(stopWithABacklog)),
     t.test("the log that a crash of the last release left is adopted", () => Show.of(releasedLog)),
     t.test("the sound of a stream that is joined midway is recorded", () => Show.of(joinedMidway)),
+    t.test("so is that of stdin, whose stream stays as it was", () => Show.of(stdinJoinedMidway)),
+    t.test("what waits for a paused mixcast-ingest outlives a stop", () => Show.of(stopWhileTheInputIsPaused)),
     t.test("the rung of slides is exported whole", () => Show.of(slidesWithARung)),
     t.test("sound from before the first picture is recorded", () => Show.of(soundBeforeThePicture)),
   ]));

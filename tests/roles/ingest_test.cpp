@@ -9,7 +9,6 @@
 #include "origin/archive/kept/cut_queue.h"
 #include "origin/control/advice.h"
 #include "platform/os/backlog.h"
-#include "tests/support/known_issue.h"
 #include "tests/support/packets.h"
 #include "tests/support/scratch.h"
 
@@ -94,7 +93,7 @@ TEST_F(Ingesting, AStopWaitsForWhatIsQueuedBehindABacklog) {
   }
 }
 
-TEST_F(Ingesting, AStopLeavesNoBacklogUnreadHoweverLong) {
+TEST_F(Ingesting, AStopReadsAllThatTheWriterHasWritten) {
   Ingest stopping{host_now(), source.reading.get()};
   write_all(source.writing.get(), keyframe(300));
   for (int i = 0; i < 10; ++i) write_all(source.writing.get(), frame(1));
@@ -108,8 +107,44 @@ TEST_F(Ingesting, AStopLeavesNoBacklogUnreadHoweverLong) {
   stopping.catch_up_and_close();
   std::size_t read = 0;
   while (const auto cut = stopping.poll_cut()) read += cut->size;
-  EXPECT_GE(read, keyframe(300).size() + 10 * frame(1).size()) << "Only the frame that comes late is lost.";
-  known_issue([&] { EXPECT_EQ(read, keyframe(300).size() + 11 * frame(1).size()); });
+  EXPECT_EQ(read, keyframe(300).size() + 10 * frame(1).size()) << "The last frame was not written in time.";
+}
+
+TEST_F(Ingesting, ABacklogThatAStopLeavesInThePipeIsALoss) {
+  std::vector<Instant> losses;
+  ingest.keep_losses([&](Instant after) { losses.push_back(after); });
+  const Instant born = now;
+  write(keyframe(3));
+  write_all(source.writing.get(), frame(300));
+  ingest.close(now);
+  EXPECT_THAT(losses, ::testing::ElementsAre(born));
+}
+
+TEST_F(Ingesting, ABacklogThatAnEndGivesUpIsOneLoss) {
+  int losses = 0;
+  ingest.keep_losses([&](Instant) { ++losses; });
+  write(keyframe(3));
+  announce_backlog(source.writing.get(), true);
+  EXPECT_TRUE(ingest.owes_backlog(now));
+  EXPECT_EQ(losses, 0);
+  for (const Duration later : {11s, 12s}) EXPECT_FALSE(ingest.owes_backlog(now + later));
+  EXPECT_EQ(losses, 1);
+}
+
+TEST_F(Ingesting, InputWhoseDateIsInDoubtReachesTheKeeperInTime) {
+  std::size_t kept = 0;
+  Ingest keeping{now, source.reading.get(), [&](const Cut& cut) { kept += cut.size; }};
+  std::deque<std::size_t> sent{0, 0, 0, 0, 0};  // So far, at each of the last frames.
+  for (int index = 0; index < 150; ++index) {
+    const Bytes picture = index == 0 ? keyframe(1) : counted(frame(1, false, index * 40ms));
+    write_all(source.writing.get(), picture);
+    ASSERT_TRUE(keeping.advance(now, true));
+    sent.push_back(sent.back() + picture.size());
+    sent.pop_front();
+    for (const Instant until = now + (index == 75 ? 4s : 40ms); now < until;)
+      ASSERT_TRUE(keeping.advance(now += 5ms, false));
+    ASSERT_GE(kept, sent.front()) << "What was read 0.2 s ago, at frame " << index;
+  }
 }
 
 TEST_F(Ingesting, AStopSavesMoreOfABacklogThanCanWaitToBePublished) {

@@ -55,7 +55,7 @@ class Director {
     origin.on_warning = [&](const std::string& warning) { room_.notice(warning); };
     origin.on_news = origin.on_warning;
     origin.end_requested = [&] { return end_is_due(); };
-    origin.input_is_paused = [&] { return intake_.is_paused(); };
+    origin.input_is_paused = [&] { return intake_.is_paused(stop_requested() || end_requested()); };
     origin.end_input = [&] { intake_.end(); };
     origin.on_ended = [&](const Closing& closing) { note_end(closing); };
     origin.serving = std::bind_front(&Station::serving, &station_);

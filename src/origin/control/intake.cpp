@@ -96,9 +96,11 @@ Result<> Intake::await_ready() {
   return {};
 }
 
-bool Intake::is_paused() {
+bool Intake::is_paused(bool wakes) {
   if (ingest_ && !exit_) exit_ = ingest_->poll();
-  return ingest_ && (exit_ ? exit_->crashed : ingest_->is_paused());
+  const bool paused = ingest_ && (exit_ ? exit_->crashed : ingest_->is_paused());
+  if (paused && wakes) ingest_->resume();
+  return paused;
 }
 
 Result<std::vector<std::string>> Intake::tend() {

@@ -23,8 +23,9 @@ class Intake {
 
   [[nodiscard]] int fd() const { return video_.reading.get(); }
   [[nodiscard]] Instant opened() const { return opened_; }
-  // Or it has crashed, and its successor has yet to pass on what it had logged.
-  [[nodiscard]] bool is_paused();
+  // Or it has crashed, and its successor has yet to pass on what it had logged. For an End or a stop
+  // it is woken, since what waits in its sockets would go with it.
+  [[nodiscard]] bool is_paused(bool wakes);
   // Once a second. Returns what the organizer should be told, or fails if the input is lost for good.
   Result<std::vector<std::string>> tend();
   // What waits behind the pipe is dropped.

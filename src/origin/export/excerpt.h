@@ -42,7 +42,8 @@ struct Excerpt {
   // "[H:]MM:SS" into the event, breaks included, or "YYYY-MM-DD HH:MM[:SS]" in local time.
   std::string from;
   std::string to;
-  SegmentRange segments;  // The archive is read as if it held no others.
+  SegmentRange segments;     // The archive is read as if it held no others.
+  bool is_verbatim = false;  // It has no input that had to be edited: see media/lead_in.h.
 
   // Whether it has no limit but local times.
   [[nodiscard]] bool is_by_clock() const;

@@ -1,5 +1,6 @@
 #include "origin/export/recording.h"
 
+#include "media/lead_in.h"
 #include "media/skew.h"
 #include "origin/archive/old_formats.h"
 #include "origin/archive/retention.h"
@@ -153,8 +154,8 @@ Result<Recording> Recording::open(const Path& folder, const Excerpt& excerpt, co
 
   Editor editor;
   // Before the segments too: kept input is removed only once it is among them.
-  const auto first_cuts =
-      by_numbers ? std::map<std::size_t, Held::Edge>{} : recording.read_spares(scope, editor, stop);
+  const auto first_cuts = by_numbers ? std::map<std::size_t, Held::Edge>{}
+                                     : recording.read_spares(scope, excerpt.is_verbatim, editor, stop);
   const auto go_on = [&](const Segment&) {
     return stop.stop_requested() ? fail("the read was stopped") : Result<>{};
   };
@@ -189,10 +190,18 @@ Result<Recording> Recording::open(const Path& folder, const Excerpt& excerpt, co
   return recording.judge(excerpt, list, *range, asked).map([&] { return std::move(recording); });
 }
 
-std::map<std::size_t, Held::Edge> Recording::read_spares(const Scope& scope, Editor& editor,
+std::map<std::size_t, Held::Edge> Recording::read_spares(const Scope& scope, bool is_verbatim, Editor& editor,
                                                          const std::stop_token& stop) {
   std::map<std::size_t, Held::Edge> first_cuts;
+  bool follows_left_out = false;
   const auto add = [&](const Path& file, std::span<const Segment> cuts, bool continues) {
+    for (; is_verbatim && !cuts.empty() && LeadIn::is_marked(cuts.front().media); cuts = cuts.subspan(1)) {
+      if (remarks_.empty())
+        remarks_.emplace_back("only --out has the audio from before stdin's first keyframe");
+      follows_left_out = true;
+    }
+    if (cuts.empty()) return;
+    if (std::exchange(follows_left_out, false)) continues = false;
     const std::size_t stretch = editor.add_kept(cuts, continues);
     reader_.add_spare(stretch, file, cuts.front().id);
     first_cuts.emplace(stretch, Held::Edge::of(cuts.front()));

@@ -44,7 +44,7 @@ class Recording {
   explicit Recording(Path folder) : folder_(std::move(folder)) {}
 
   // Returns the first cut of each stretch.
-  std::map<std::size_t, Held::Edge> read_spares(const Scope& scope, Editor& editor,
+  std::map<std::size_t, Held::Edge> read_spares(const Scope& scope, bool is_verbatim, Editor& editor,
                                                 const std::stop_token& stop);
   void choose(const EditList& list, const ClipRange& range);
   void name_input_beside(const Excerpt& excerpt, const EditList& list, const ClipRange& range,

@@ -53,7 +53,8 @@ bool may_have_been_needed(const KeptLoss& loss, const EditList& list, const Clip
   // An input that is ahead or behind reaches further than its births, and the tie at an edge needs as much
   // again.
   const Duration margin = kDatingDoubt - 2 * list.skew;
-  if ((first < clips[begin].born - margin && !was_pruned_into) || last > clips[end - 1].born + margin)
+  const Duration at_end = is_unread_input(loss.file) ? -kDatingDoubt : margin;  // That begins at `last`.
+  if ((first < clips[begin].born - margin && !was_pruned_into) || last > clips[end - 1].born + at_end)
     return true;
   const auto is_near = [&](EventTime from, EventTime to) {
     return from - kMostSkew <= last && first <= to + kMostSkew;
@@ -85,7 +86,9 @@ std::set<std::string> name_losses(std::span<const KeptLoss> losses, const EditLi
       continue;
     if (may_touch(loss.held, list.clips, range, catalog) &&
         may_have_been_needed(loss, list, range, catalog) && ++count <= kMostNamed)
-      named.insert("of the kept input, " + loss.words);
+      named.insert(is_unread_input(loss.file) ? fmt::format("of the input after {}, {}",
+                                                            to_local_time(loss.held.last.born), loss.words)
+                                              : "of the kept input, " + loss.words);
   }
   if (count > kMostNamed) named.insert(fmt::format("{} files of kept input are lost in all", count));
   return named;

@@ -60,14 +60,14 @@ Result<> publish(RtmpSession& session, const std::string& who, Stage::Turn& turn
   };
   Result<> outcome;
   while (const auto message = outcome ? session.read_media() : std::nullopt) {
-    outcome = remuxer.remux(*message).map([&](const Bytes& packets) { turn.write(packets); });
+    outcome = remuxer.remux(*message).map([&](const Bytes& packets) { turn.write_in_time(packets); });
     if (const auto name = remuxer.take_dropped_data()) {
       tell(fmt::format("left out the {} messages of {}: send cues and captions by SRT, or inside the video",
                        *name, who));
     }
     if (host_now() >= next_report) tell_of_malformed();
   }
-  turn.write(remuxer.finish());
+  turn.write_in_time(remuxer.finish());
   tell_of_malformed();
   if (!outcome) tell_refusal(who, outcome.error());
   if (outcome && !session.breakage()) turn.note_goodbye();

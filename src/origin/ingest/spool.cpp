@@ -2,19 +2,16 @@
 
 #include "origin/ingest/stage.h"
 #include "origin/ingest/transcoder.h"
-#include "platform/os/backlog.h"
 
 namespace mixcast::ingest {
 namespace {
 
-constexpr std::size_t kMaxWaitingBytes = 128 << 20;
-static_assert(kMaxWaitingBytes < kMostBacklogBytes);
 // End must not wait for what is held of an encoder that goes on sending, since that never runs out.
 constexpr Duration kEncoderHasStopped = 100ms;
 
 }  // namespace
 
-Spool::Spool(InputPlan plan) : plan_(std::move(plan)) {
+Spool::Spool(InputPlan plan, std::size_t room) : plan_(std::move(plan)), room_(room) {
   if (!plan_.log_folder.empty()) inherit_log();
 }
 
@@ -46,9 +43,15 @@ Spool::~Spool() {
 
 void Spool::write(Bytes packets, Instant due) {
   if (packets.empty()) return;
-  if (std::unique_lock lock{mutex_}; waiting_bytes_ >= kMaxWaitingBytes) {
-    tell("lost the room for more input: the origin has not read for minutes");
-    changed_.wait(lock, [&] { return waiting_bytes_ < kMaxWaitingBytes; });
+  if (std::unique_lock lock{mutex_}; waiting_bytes_ >= room_) {
+    if (host_now() >= next_complaint_) {
+      next_complaint_ = host_now() + 10s;
+      lock.unlock();
+      tell(fmt::format("lost the room for more input: the origin has yet to read {} MB", room_ >> 20));
+      mark({ConnectionMark::Kind::kInputMissing, host_now()}, false);
+      lock.lock();
+    }
+    changed_.wait(lock, [&] { return waiting_bytes_ < room_; });
   }
   add({due, std::move(packets)});
 }
@@ -74,6 +77,11 @@ void Spool::add(Piece piece) {
 void Spool::await_origin() {
   std::unique_lock lock{mutex_};
   changed_.wait(lock, [&] { return waiting_bytes_ < kBacklogBytes; });
+}
+
+void Spool::await_room() {
+  std::unique_lock lock{mutex_};
+  changed_.wait_for(lock, 2s, [&] { return waiting_bytes_ < room_; });
 }
 
 void Spool::expect_more(Place place, bool waits) {

@@ -8,6 +8,7 @@
 
 #include "media/connection.h"
 #include "media/input_plan.h"
+#include "platform/os/backlog.h"
 #include "platform/os/rolling_log.h"
 
 namespace mixcast::ingest {
@@ -22,18 +23,20 @@ class Spool {
   // Where more input can wait that an End must not overtake.
   enum class Place : std::uint8_t { kSocket, kDatagrams, kConverter, kSpool, kTranscoder };
 
-  explicit Spool(InputPlan plan);
+  explicit Spool(InputPlan plan, std::size_t room = spool_room());
   Spool(const Spool&) = delete;
   // Writes all that is left at once, and waits for that.
   ~Spool();
 
-  // Whole TS packets, which are passed on in order, and not before `due`. It waits, and says so, only if it
-  // holds many minutes of video.
+  // Whole TS packets, which are passed on in order, and not before `due`. It waits only if it has no room,
+  // and marks that as a loss.
   void write(Bytes packets, Instant due = kLongAgo);
   // All that precedes it is due at once. The transcoder begins anew with each stream.
   void mark(const ConnectionMark& mark, bool ends_stream);
   // For a source that loses nothing by waiting.
   void await_origin();
+  // For one that loses nothing by a short wait.
+  void await_room();
   // The origin is told while any place has some.
   void expect_more(Place place, bool waits);
 
@@ -53,6 +56,8 @@ class Spool {
   void transcode(ByteView packets);
 
   const InputPlan plan_;
+  const std::size_t room_;
+  Instant next_complaint_ = kLongAgo;  // Of the thread that has the turn.
   std::mutex places_mutex_;
   std::set<Place> places_;
   std::mutex mutex_;  // For the next five.

@@ -32,8 +32,10 @@ Stage::Turn::~Turn() {
   Stream& stream = stage_.stream_;
   heard_ = host_now() - kFalteringAfterSilence;  // So the next encoder waits.
   junk_bytes_ += stream.framer.held_bytes();
-  stage_.spool_.write(stream.aligner.pass(stream.repeater.flush()));
-  stage_.spool_.write(stream.aligner.flush());
+  Bytes rest = stream.aligner.pass(stream.repeater.flush());
+  std::ranges::copy(stream.aligner.flush(), std::back_inserter(rest));
+  if (!rest.empty()) stage_.spool_.await_room();
+  stage_.spool_.write(std::move(rest));
   announce_clear_line(STDOUT_FILENO, std::nullopt);
   tell_of_junk();
   const std::lock_guard lock{stage_.mutex_};
@@ -70,6 +72,12 @@ void Stage::Turn::write(ByteView bytes, Instant due) {
 
 void Stage::Turn::write_patiently(ByteView bytes) {
   stage_.spool_.await_origin();
+  write(bytes);
+}
+
+void Stage::Turn::write_in_time(ByteView bytes) {
+  heard_ = kNever;
+  stage_.spool_.await_room();
   write(bytes);
 }
 

@@ -54,6 +54,10 @@ class Stage {
     void write(ByteView bytes, Instant due = kLongAgo);
     // The same for a source that loses nothing by waiting for the origin.
     void write_patiently(ByteView bytes);
+    // The same for one that the network holds back for a moment without a loss.
+    void write_in_time(ByteView bytes);
+    // Something that has arrived cannot be passed on. The export will say so.
+    void note_loss() { stage_.spool_.mark({ConnectionMark::Kind::kInputMissing, host_now()}, false); }
     // Tells the origin whether more has arrived than has been written, so that an End waits for it.
     void expect_more(bool waits) { stage_.spool_.expect_more(Spool::Place::kSocket, waits); }
     // The same for input that a converter holds, until the turn ends.
@@ -88,8 +92,8 @@ class Stage {
   };
 
   // Each publisher that shows a key is noted in the folder `admissions`, if there is one.
-  explicit Stage(InputPlan plan = {}, std::string admissions = {})
-      : plan_(std::move(plan)), admissions_(std::move(admissions)) {}
+  explicit Stage(InputPlan plan = {}, std::string admissions = {}, std::size_t room = spool_room())
+      : plan_(std::move(plan)), admissions_(std::move(admissions)), spool_(plan_, room) {}
 
   [[nodiscard]] const InputPlan& plan() const { return plan_; }
   // Null, and a refusal is told, while another publisher is on. Another thread may call `hang_up`, which
@@ -141,7 +145,7 @@ class Stage {
   std::condition_variable freed_;
   Turn* turn_ = nullptr;
   Stream stream_;  // Of the latest turn.
-  Spool spool_{plan_};
+  Spool spool_;
 };
 
 }  // namespace mixcast::ingest

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/ioctl.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <filesystem>
@@ -45,6 +46,18 @@ bool has_waking_thread(pid_t process) {
 }
 
 }  // namespace
+
+std::size_t spool_room() {
+  std::size_t memory = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+  std::string line;  // The last is "0::/GROUP".
+  for (std::ifstream groups{"/proc/self/cgroup"}; std::getline(groups, line) && !line.starts_with("0::");)
+    continue;
+  for (std::filesystem::path group = "/sys/fs/cgroup" + line.erase(0, 3); group.has_relative_path();
+       group = group.parent_path()) {
+    if (std::size_t limit = 0; std::ifstream{group / "memory.max"} >> limit) memory = std::min(memory, limit);
+  }
+  return memory / 8;
+}
 
 void announce_backlog(int writing, bool waits) { set_sign(writing, kBacklog, waits); }
 

@@ -9,8 +9,11 @@ namespace mixcast {
 
 // With half of the smallest pipe unread, more may be waiting behind it, announced or not.
 inline constexpr std::size_t kBacklogBytes = 32 << 10;
-// The most that a writer holds: twice the room of mixcast-ingest's spool, and the kernel's buffers.
+// The most that waits in a writer besides mixcast-ingest's spool, and in the kernel's buffers.
 inline constexpr std::size_t kMostBacklogBytes = 320 << 20;
+// The room of that spool: an eighth of the memory that this process may use. After a crash its log is read
+// into memory, in several copies.
+[[nodiscard]] std::size_t spool_room();
 
 // Set it before a write that more will follow, and clear it after the last.
 void announce_backlog(int writing, bool waits);

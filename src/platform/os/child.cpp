@@ -76,6 +76,10 @@ bool Child::is_paused() const {
   return pid_ != 0 && waitid(P_PID, pid_, &info, WSTOPPED | WNOHANG | WNOWAIT) == 0 && info.si_pid != 0;
 }
 
+void Child::resume() const {
+  if (pid_ != 0) kill(pid_, SIGCONT);
+}
+
 std::optional<Child::Exit> Child::reap(int options) {
   int status = 0;
   if (TEMP_FAILURE_RETRY(waitpid(pid_, &status, options)) != pid_) return std::nullopt;

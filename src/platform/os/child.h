@@ -40,6 +40,7 @@ class Child {
   Exit wait();
   // By a signal.
   [[nodiscard]] bool is_paused() const;
+  void resume() const;
 
  private:
   explicit Child(pid_t pid) : pid_(pid) {}

@@ -20,6 +20,10 @@ std::string writer_of(const Path& file) {
 }
 
 constexpr std::size_t kHeldBytes = 2 * (6 + 6 + 8);
+constexpr std::uint64_t kUnreadTag = 0x1057'1057'10;  // The high bits of a salt.
+constexpr int kUntaggedBits = 24;
+constexpr const char* kUnreadWords =
+    "a part may be lost, since a server could not take it in: its log says why, in a line with 'lost'";
 
 std::array<Path, 2> marks_of(const Path& file) {
   return {held_beside(file), file.parent_path().parent_path() / file.filename().replace_extension(".owed")};
@@ -76,6 +80,7 @@ void write_mark(const Path& mark, const Held& held) {
 }
 
 std::optional<KeptLoss> loss_in(const Path& file, std::optional<Held> held, const Result<Chunk>& chunk) {
+  if (is_unread_input(file)) return KeptLoss{file, held.value_or(Held{}), kUnreadWords};
   if (!chunk && is_there(file)) return KeptLoss{file, held.value_or(Held{}), chunk.error()};
   if (!chunk && !was_removed(file))
     return KeptLoss{file, held.value_or(Held{}),
@@ -97,7 +102,7 @@ std::optional<KeptLoss> loss_in(const Path& file, std::optional<Held> held, cons
 
 // A lone origin's input is placed by the segment that it names, since its clock may have been wrong.
 bool touches(const Held& held, const Scope& scope) {
-  if (held.first.previous == 0) return scope.from <= held.last.born && held.first.born <= scope.to;
+  if (held.last.previous == 0) return scope.from <= held.last.born && held.first.born <= scope.to;
   return scope.numbers.first <= held.last.previous && held.first.previous <= scope.numbers.last;
 }
 
@@ -322,6 +327,23 @@ Result<std::vector<Path>> list_kept(const Path& data) {
   return list_chunks(kept_in(data));
 }
 
+KeptLoss unread_input(const Path& data, EventTime after, SegmentId previous) {
+  const Salt salt{kUnreadTag << kUntaggedBits | Reader{fresh_seed()}.u64() >> (64 - kUntaggedBits)};
+  // A backlog may lie between the last stored segment and the loss, so only the birth tells where it ends.
+  return {chunk_path(kept_in(data), 1, salt), {{1, previous, after}, {1, 0, after}}, kUnreadWords};
+}
+
+bool is_unread_input(const Path& file) {
+  const Salt salt = parse_chunk_name(file).value_or(ChunkName{}).salt;
+  return static_cast<std::uint64_t>(salt) >> kUntaggedBits == kUnreadTag;
+}
+
+void note_unread(const KeptLoss& loss) {
+  ::mkdir(loss.file.parent_path().c_str(), 0755);
+  note_held(loss.file, loss.held);
+  seal_kept(loss.file);
+}
+
 Result<std::vector<KeptLoss>> read_kept(const Path& data, const KeptVisitor& visit, const Scope& scope,
                                         const std::stop_token& stop) {
   const auto files = list_owed(data);
@@ -341,7 +363,7 @@ Result<std::vector<KeptLoss>> read_kept(const Path& data, const KeptVisitor& vis
       next = chunk->segments.back().id + 1;
     }
   }
-  const auto held = read_input_log(data);
+  const auto held = read_input_log(data, &losses);
   if (!held) return fail("{}", held.error());
   if (!held->empty() && touches({Held::Edge::of(held->front()), Held::Edge::of(held->back())}, scope))
     visit(input_log_in(data), *held, false);

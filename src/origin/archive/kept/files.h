@@ -109,6 +109,12 @@ struct KeptLoss {
   std::string words;
 };
 
+// Input that had reached the server, but never its keeper, is marked like a file that is gone. Its place is
+// just behind the cut that was born at `after`. `previous` is as in a cut.
+[[nodiscard]] KeptLoss unread_input(const Path& data, EventTime after, SegmentId previous);
+[[nodiscard]] bool is_unread_input(const Path& file);
+void note_unread(const KeptLoss& loss);
+
 // Visits all that can be read, also while an origin writes and removes files.
 Result<std::vector<KeptLoss>> read_kept(const Path& data, const KeptVisitor& visit, const Scope& scope = {},
                                         const std::stop_token& stop = {});

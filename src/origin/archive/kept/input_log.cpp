@@ -5,8 +5,8 @@
 
 #include <map>
 
+#include "media/connection.h"
 #include "media/log_rest.h"
-#include "media/ts_packet.h"
 #include "origin/archive/kept/files.h"
 #include "platform/os/rolling_log.h"
 
@@ -66,8 +66,10 @@ Result<Segment> read_end_of(TakeId take, const Path& data) {
 }
 
 Result<> spool_log(const Path& data) {
-  const auto cuts = read_input_log(data);
+  std::vector<KeptLoss> losses;
+  const auto cuts = read_input_log(data, &losses);
   if (!cuts) return fail("{}", cuts.error());
+  std::ranges::for_each(losses, note_unread);
   Disk disk;
   const Salt salt{Reader{fresh_seed()}.u64()};
   for (std::span<const Segment> rest = *cuts; !rest.empty();) {
@@ -133,7 +135,7 @@ Result<> label_input_log(const Path& data, const InputLabel& label) {
 
 void unlabel_input_log(const Path& data) { ::unlink((input_log_in(data) / "take").c_str()); }
 
-Result<std::vector<Segment>> read_input_log(const Path& data) {
+Result<std::vector<Segment>> read_input_log(const Path& data, std::vector<KeptLoss>* losses) {
   const Path folder = input_log_in(data);
   if (!is_there(folder / "take")) return {};
   if (!locked(folder, LOCK_SH) && errno == EWOULDBLOCK) return {};
@@ -148,7 +150,8 @@ Result<std::vector<Segment>> read_input_log(const Path& data) {
                                         : Instant{last.born.time_since_epoch() - label->clock_offset}};
     std::vector<Segment> cuts;
     TakeOffset source = last.source.plus(last.media.size());
-    for (SegmentId id = highest_kept(data); Cut & cut : cut_rest(end, rest_of_log(end, *log))) {
+    const Bytes rest = rest_of_log(end, *log);
+    for (SegmentId id = highest_kept(data); Cut & cut : cut_rest(end, rest)) {
       cuts.push_back({.id = ++id,
                       .born = EventTime{cut.born.time_since_epoch() + label->clock_offset},
                       .keyframe = cut.keyframe,
@@ -156,6 +159,13 @@ Result<std::vector<Segment>> read_input_log(const Path& data) {
                       .media = std::move(cut.media),
                       .previous = label->alone ? last.previous : 0,
                       .source = std::exchange(source, source.plus(cut.size))});
+    }
+    for (const TsPacket packet : ts_packets(rest)) {
+      const auto mark = ConnectionMark::parse(packet);
+      if (losses == nullptr || cuts.empty() || !mark || mark->kind != ConnectionMark::Kind::kInputMissing)
+        continue;
+      const EventTime at{mark->at.time_since_epoch() + label->clock_offset};
+      losses->push_back(unread_input(data, std::min(at, cuts.back().born), cuts.back().previous));
     }
     return cuts;
   });

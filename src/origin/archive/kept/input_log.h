@@ -8,6 +8,8 @@
 // without any transcoded rungs. It counts for as long as it has a label.
 namespace mixcast {
 
+struct KeptLoss;
+
 inline Path input_log_in(const Path& data) { return data / "ahead"; }
 
 // The log's folder. It is locked for as long as this lives, and then removed unless it has a label.
@@ -39,7 +41,8 @@ Result<> label_input_log(const Path& data, const InputLabel& label);
 // Once all of the input is stored.
 void unlabel_input_log(const Path& data);
 // What a crash or a stop has left only there, as cuts of the spool. None while its server runs.
-Result<std::vector<Segment>> read_input_log(const Path& data);
+// The losses that are marked among them are added to `losses`.
+Result<std::vector<Segment>> read_input_log(const Path& data, std::vector<KeptLoss>* losses = nullptr);
 // At a start: moves that into the spool, or warns of its loss.
 void adopt_input_log(const Path& data);
 

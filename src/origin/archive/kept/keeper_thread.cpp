@@ -14,7 +14,10 @@ constexpr std::size_t kMostMail = 256 << 20;
 
 }  // namespace
 
-KeeperThread::KeeperThread(Keeper::Config config) {
+KeeperThread::KeeperThread(Keeper::Config config)
+    : data_(config.data),
+      is_alone_(config.alone),
+      last_stored_(std::max<SegmentId>(config.stored.number, 1)) {
   set_clock(host_now(), std::max(wall_clock(), config.stored.time.value_or(EventTime{})));
   thread_ = std::jthread{[this, config](const std::stop_token& stop) { run(stop, config); }};
 }
@@ -31,7 +34,15 @@ void KeeperThread::add_early_sound(const Cut& cut) {
   mail_.early_sound.push_back(cut);
 }
 
+void KeeperThread::add_loss(Instant after) {
+  const KeptLoss loss = unread_input(data_, date(after), is_alone_ ? last_stored_.load() : 0);
+  note_unread(loss);
+  const std::lock_guard lock{mutex_};
+  if (!is_alone_) commits_.push_back({.file = loss.file, .held = loss.held, .closes_file = true});
+}
+
 void KeeperThread::add_stored(const Segment& segment) {
+  last_stored_ = std::max(last_stored_.load(), segment.id);
   const std::lock_guard lock{mutex_};
   mail_.stored.push_back({.id = segment.id, .size = segment.size, .source = segment.source});
 }

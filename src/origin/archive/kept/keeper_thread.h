@@ -8,7 +8,8 @@
 
 namespace mixcast {
 
-// Runs a Keeper and a Thinner off the network's thread. Any thread may call it, and only finish() blocks.
+// Runs a Keeper and a Thinner off the network's thread. Any thread may call it, and only finish() and
+// add_loss() block.
 class KeeperThread {
  public:
   explicit KeeperThread(Keeper::Config config);
@@ -21,6 +22,8 @@ class KeeperThread {
   [[nodiscard]] EventTime date(Instant at) const { return EventTime{at.time_since_epoch() + offset_.load()}; }
   void add_cut(const Cut& cut);
   void add_early_sound(const Cut& cut);
+  // As unread_input() in files.h. It is marked when this returns, so that no End overtakes it.
+  void add_loss(Instant after);
   void add_stored(const Segment& segment);
   [[nodiscard]] std::optional<std::string> poll_warning();
   [[nodiscard]] std::vector<KeptCommit> take_commits();
@@ -50,6 +53,9 @@ class KeeperThread {
   Result<> sweep(Keeper& keeper, Instant due);
   void serve_fetch(const Keeper& keeper);
 
+  const Path data_;
+  const bool is_alone_;
+  std::atomic<SegmentId> last_stored_;
   std::atomic<Duration> offset_;
   std::atomic<SegmentId> first_held_ = 0;  // 0: none.
   std::atomic<bool> over_ = false;

@@ -88,8 +88,10 @@ Farewell Session::finish(Instant now) {
   turn_->expect_conversion();
   if (const Bytes rest = remuxer_.finish(); !rest.empty()) turn_->write(rest);
   if (!has_failed_) turn_->note_goodbye();
-  if (remuxer_.is_converting())
+  if (remuxer_.is_converting()) {
     tell(fmt::format("lost the last audio of {}, since FFmpeg did not convert it in time", who_));
+    turn_->note_loss();
+  }
   return farewell;
 }
 

@@ -1,0 +1,78 @@
+// Input that a server had no room for fails its event's End and export, and no other event's.
+import assert from "node:assert/strict";
+import { readdirSync, readFileSync } from "node:fs";
+import { join } from "node:path";
+import { describe } from "node:test";
+
+import { KEY, story } from "./day.mjs";
+import { until } from "./harness.mjs";
+
+const LOST = /of the input after .* a part may be lost/;
+// A machine of 8 MB has room for 1 MB.
+const SMALL_MACHINE = `long __sysconf(int);
+  long sysconf(int name) { return name == _SC_PHYS_PAGES ? (8 << 20) / __sysconf(_SC_PAGESIZE) : __sysconf(name); }`;
+
+function logHasLoss(folder) {
+  const mark = Buffer.from("mixcast mark\x06", "latin1");
+  return readdirSync(folder).some((name) => readFileSync(join(folder, name)).includes(mark));
+}
+
+// The origin stays paused. Resolves to the encoder, which waits.
+async function overflow(day, show, index) {
+  await show.makeClip("large.mp4", 6, 15, "-vf noise=alls=100:allf=t -preset ultrafast -b:v 5000k");
+  await day.play(0, index);
+  day.pair.servers[index].child.kill("SIGSTOP");
+  const encoder = show.ffmpeg(`-i large.mp4 -c copy -f flv rtmp://${day.pair.hosts[index]}:1935/live/${KEY}`);
+  await until("the loss is logged", () => logHasLoss(join(show.folder, `data${index}/ahead`)));
+  return { encoder };
+}
+
+async function expectNamed(show, index, ...flags) {
+  const program = show.mixcast("archive", "export", "--data", `data${index}`, "--out", `lost-${index}-${flags.length}.ts`, ...flags);
+  assert.equal(await program.exited, 1);
+  assert.match(program.err, LOST);
+}
+
+async function expectEndNames(day, show, index) {
+  await until("End names it", async () => LOST.test((await day.apis[index].ask("POST", "events/1/end")).body.holes));
+  await expectNamed(show, index, "--event", (await day.ask(index, "GET", "events/1")).recording);
+}
+
+async function expectNextIsWhole(day, index) {
+  await day.ask(index, "PUT", "events/2");
+  await day.play(2, index);
+  await day.expectExport(index, (await day.ask(index, "POST", "events/2/end")).recording, 2);
+}
+
+describe("Input without room", { concurrency: true }, () => {
+  story("is named once the origin goes on", async (day, show) => {
+    show.enter = ["env", show.preload(SMALL_MACHINE)];
+    await day.startAlone();
+    const { encoder } = await overflow(day, show, 0);
+    day.pair.servers[0].child.kill("SIGCONT");
+    await encoder.exited;
+    await expectEndNames(day, show, 0);
+    await expectNextIsWhole(day, 0);
+  });
+
+  story("is named if the origin never does", async (day, show) => {
+    show.enter = ["env", show.preload(SMALL_MACHINE)];
+    await day.startAlone();
+    await overflow(day, show, 0);
+    await day.pair.servers[0].stop("SIGKILL");
+    await expectNamed(show, 0);
+    await day.startAlone();
+    await expectEndNames(day, show, 0);
+  });
+
+  story("is named by a partner that did not get it either", async (day, show) => {
+    day.pair.startEtcd();
+    show.enter = ["env", show.preload(SMALL_MACHINE)];
+    await day.start(0, 1);
+    const [acting, other] = await day.elected();
+    const { encoder } = await overflow(day, show, acting);
+    await encoder.stop("SIGKILL");
+    day.pair.servers[acting].child.kill("SIGCONT");
+    for (const index of [acting, other]) await expectEndNames(day, show, index);
+  });
+});
