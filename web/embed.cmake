@@ -39,7 +39,7 @@ file(MAKE_DIRECTORY ${page}/player ${CMAKE_CURRENT_BINARY_DIR}/player)
 # index.html has its own script and styles inside. The modules beside it are for scripts that run a Peer by themselves.
 set(built ${web}/../build-wasm)
 embed(caption_decoder.js ${built}/caption_decoder.js)
-file(GLOB page_files ${built}/index.html ${built}/software_verifier.js ${built}/viewer.wasm ${built}/worker.js
+file(GLOB page_files ${built}/index.html ${built}/carry.html ${built}/software_verifier.js ${built}/viewer.wasm ${built}/worker.js
      ${built}/rules_script.js ${built}/caption_decoder.js ${built}/rewind.js ${built}/part-* ${modules}/mpegts.js/dist/mpegts.js
      ${web}/peer.js ${web}/safety_net.js ${web}/viewer_code.js
      ${web}/style.css ${web}/player/bytes.js ${web}/player/segments.js)

@@ -96,7 +96,7 @@ function stopHls() {
 // A proxy may pass plain answers, but not an endless one. And a fallback may outlive all servers.
 // No server counts its HLS players, so a page that is told to wait does not go round that at its own site.
 function sitesToSearch() {
-  if (screen.state === "refused") return [];
+  if (screen.state === "refused" || screen.event.carried) return [];
   if (!reception.hasConnected) return serversAreFull ? fallbacks() : hlsSites();
   return CUT_OFF.includes(screen.state) && !screen.event.interrupted ? fallbacks() : [];
 }
@@ -160,9 +160,18 @@ function steer() {
   if (reception.supply) handleStatus(reception.steer(reception.supply, screen.player.showing, screen.player.wish));
 }
 
+// Only a site's own player can play what is carried.
+function handleCarried(event) {
+  reception.leave();
+  stopHls();
+  screen.describe(event);
+  screen.update({ state: event.ended ? "ended" : "elsewhere" });
+}
+
 // After the end the page joins again, for the next event. It says "ended" until that plays, or its site is open.
 // The site's "ended" speaks for one server, which may be done before its partner, or miss the next event. So it stops no viewer.
 function handleEvent(event) {
+  if (event.carried) return handleCarried(event);
   const now = performance.now();
   watchdog.noteOffer(now, Boolean(event.on_air) && !screen.player.playsPast);
   if (event.open) {

@@ -17,6 +17,7 @@ import { viewerCode } from "./viewer_code.js";
  * @property {() => void} onChange Asks for a call of steer().
  * @property {() => import("./stream/supply.js").Wish} firstWish
  * @property {() => boolean} shares Whether the fan lets the page upload.
+ * @property {boolean} [waits] The video is not asked for at once, but with open().
  */
 
 const RETRY_MS = { least: 1000, most: 30_000 }; // After a viewer has broken, as when its files could not be fetched.
@@ -49,7 +50,6 @@ export class Reception {
   #lot;
 
   /**
-   * It asks for the video at once.
    * @param {Link} link
    * @param {Owner} owner
    */
@@ -61,7 +61,7 @@ export class Reception {
     const ticket = link.options.get("ticket");
     this.#seat = ticket ? storage.borrow(`seat-${link.id}`, () => ({ linkSecret: newLinkSecret(), holder: hex(crypto.getRandomValues(new Uint8Array(8))) })) : undefined;
     if (ticket) link.options.set("ticket", `${ticket.split("~")[0]}~${this.#seat?.holder}`);
-    this.open();
+    if (!owner.waits) this.open();
     // The server that has fed the page knows best where its trouble is. A relay tells the origin only how many it has.
     const relays = link.options.getAll("relay");
     const sites = [...new Set([...this.linkedSites().filter((site) => !relays.includes(site)), ...relays])];
@@ -95,6 +95,7 @@ export class Reception {
   open() {
     this.supply = new Supply(this.#link, this.linkedSites(), this.#owner.onChange, this.#owner.firstWish());
     this.supply.addEdges(this.#news.edges, this.#knownSites);
+    return this.supply;
   }
 
   leave() {

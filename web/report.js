@@ -17,7 +17,7 @@
 const COUNTS = /** @type {const} */ (["played_ms", "stalled_ms", "stalls", "played_kb", "server_kb", "peer_kb"]);
 const PLAYING = ["live", "listening"];
 const AWAY = ["paused", "rewound", "replay"];
-const NO_VIEWER = ["ended", "refused", "link", "outdated"];
+const NO_VIEWER = ["ended", "refused", "link", "outdated", "elsewhere"];
 const STILL_AFTER_MS = 1100; // By then the players say that the picture has stopped.
 const LONGEST_TICK_MS = 3000; // After a longer one the page has been frozen, and nobody has looked at it.
 const FIRST_AFTER_MS = 1500; // The first picture has the line to itself.

@@ -26,6 +26,7 @@ const WORDS = {
   outdated: () => ["No event", "This link may be old", "The server doesn’t know this event. Ask the organizer for the current link. This page keeps trying."],
   refused: ({ reason }) => ["No entry", "You can’t watch with this link", sentence(reason)],
   ended: () => ["Ended", "The event has ended", "Thanks for watching."],
+  elsewhere: () => ["Not here", "Watch this on the organizer’s site", "This event plays only in that site’s own player."],
   link: () => ["No event", "This link names no event", "It may have been cut short when it was copied. Ask for it again."],
   unsupported: () => ["Cannot join", "This browser can’t join", "Try a current Chrome, Edge or Firefox, with WebRTC allowed."],
   unplayable: () => ["No player", "This browser can’t play the video", "Try a current Chrome, Edge or Firefox."],

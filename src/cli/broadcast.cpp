@@ -26,6 +26,7 @@ struct BroadcastFlags {
   BroadcastOptions options{.origin = {.listen = Address::v4(0, 7700)}, .control = Address::loopback(8701)};
   std::vector<std::string> inputs = kDefaultInputs;
   std::vector<std::string> renditions;
+  std::string carried;
   bool caps_net = false;
 };
 
@@ -67,6 +68,18 @@ Result<> check_sources(BroadcastOptions& options) {
   return {};
 }
 
+Result<> check_playlist(BroadcastFlags& flags) {
+  BroadcastOptions& options = flags.options;
+  Source& source = options.sources.front();
+  if (source.kind == "hls") options.plan.rung_names = options.config.rung_names;
+  if (flags.carried.empty()) return {};
+  source.kind = "carry";
+  if (!flags.renditions.empty()) return fail("--carry passes segments on unparsed, so it cannot --transcode");
+  if (options.page.past.window > 0s)
+    return fail("--carry has no --rewind-s: the site's player gets the past from its CDN");
+  return {};
+}
+
 Result<> check_plan(BroadcastFlags& flags) {
   InputPlan& plan = flags.options.plan;
   for (const int number : plan.programs) {
@@ -97,11 +110,14 @@ Result<> check_plan(BroadcastFlags& flags) {
 
 Result<> check(BroadcastFlags& flags) {
   BroadcastOptions& options = flags.options;
+  if (!flags.carried.empty() && !is_web_url(flags.carried))
+    return fail("--carry: give the http or https URL of a live playlist");
+  if (!flags.carried.empty()) flags.inputs = {flags.carried};
   for (const std::string& input : flags.inputs) {
     const auto source = Source::parse(input);
     if (!source) return fail("--input: {}", source.error());
     if (!source->is_on_network() && flags.inputs.size() > 1)
-      return fail("--input: '{}' cannot be one of several", input);
+      return fail("--input: '{}' cannot be one of several", input.substr(0, input.find('?')));
     options.sources.push_back(*source);
     // A script waits for these to finish, unless it has asked for a replay.
     options.exit_at_end |=
@@ -124,6 +140,7 @@ Result<> check(BroadcastFlags& flags) {
   if (options.uplink_assumed) options.config.uplink = Rate::kbps(kDefaultUploadKbps);
   return check_writable(options.origin.data)
       .and_then([&] { return check_sources(options); })
+      .and_then([&] { return check_playlist(flags); })
       .and_then([&] { return check_plan(flags); })
       .and_then([&] { return check_link_size(options); })
       .and_then([&] { return check_web(options.page.web); })
@@ -178,8 +195,9 @@ void add_plan_flags(CLI::App& command, BroadcastFlags& flags) {
                   "Make a lower quality with FFmpeg, such as 480:1000; repeat it for each")
       ->type_name("HEIGHT:KBPS");
   command
-      .add_option("--program", flags.options.plan.programs,
-                  "Take only this program of the input's MPEG-TS; repeat it for a ladder, highest first")
+      .add_option(
+          "--program", flags.options.plan.programs,
+          "Take only this program of MPEG-TS, or variant of HLS; repeat it for a ladder, highest first")
       ->type_name("NUMBER")
       ->transform(decimal(1, UINT16_MAX));
   command
@@ -223,9 +241,15 @@ void add_broadcast_command(CLI::App& app) {
                   "listen on (repeat "
                   "it for each), "
                   "srt://HOST:PORT?mode=caller to call, "
+                  "the http:// or https:// URL of live HLS, "
                   "a file, 'test' for a test pattern, or '-' for MPEG-TS on stdin")
       ->type_name("SOURCE")
       ->default_str(fmt::format("{}", fmt::join(kDefaultInputs, ",")));
+  command
+      .add_option("--carry", flags->carried,
+                  "Carry this live HLS through the mesh unparsed, for a site's own player")
+      ->type_name("URL")
+      ->excludes("--input");
   command
       .add_option("--public", options.public_name,
                   "This machine's name or address for the link; by default a guess")

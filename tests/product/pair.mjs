@@ -16,6 +16,7 @@ const linesOf = (text) => text.split("\n").slice(0, -1).map((line) => JSON.parse
 export class Pair {
   servers = [];
   key = "key";
+  input = (host) => ["--input", `udp://${host}:5000`];
 
   constructor(show, scheme = "http", count = 2) {
     this.show = show;
@@ -36,7 +37,7 @@ export class Pair {
     const { show, hosts } = this;
     await this.keygen.exited;
     [show.origin, show.data] = [hosts[index], `data${index}`];
-    const own = ["--key", this.key, "--input", `udp://${hosts[index]}:5000`, "--delay-ms", 3000];
+    const own = ["--key", this.key, ...this.input(hosts[index]), "--delay-ms", 3000];
     const partners = hosts.flatMap((host, other) => (other === index ? [] : ["--partner", `${host}:7700`]));
     const program = await show.broadcast(...own, ...partners, "--etcd", this.etcdUrl, ...flags);
     const { control } = show;

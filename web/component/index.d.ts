@@ -19,6 +19,8 @@ export type PlayerState =
   | "unreachable"
   // The server does not know the link's event.
   | "outdated"
+  // The event is carried for a site's own player.
+  | "elsewhere"
   // The ticket is missing, bad or in use.
   | "refused"
   | "ended"

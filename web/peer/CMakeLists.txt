@@ -63,9 +63,10 @@ add_custom_target(parts ALL DEPENDS part-00-viewer.wasm)
 
 # The page as one file. One by one, its modules take a joiner six round trips.
 set(bundle NODE_PATH=node_modules node_modules/.bin/esbuild --bundle --minify --format=esm --charset=utf8 --log-level=warning)
-file(GLOB parts CONFIGURE_DEPENDS ../*.js ../*.css ../*.svg ../index.html ../player/* ../rewind/* ../stream/*)
-add_custom_command(OUTPUT index.html software_verifier.js caption_decoder.js rewind.js DEPENDS ${parts} ${scripts} rules.wasm inline_page.cmake
+file(GLOB parts CONFIGURE_DEPENDS ../*.js ../*.css ../*.svg ../index.html ../player/* ../carry/* ../rewind/* ../stream/*)
+add_custom_command(OUTPUT index.html carry.html software_verifier.js caption_decoder.js rewind.js DEPENDS ${parts} ${scripts} rules.wasm inline_page.cmake
   COMMAND ${bundle} ${PROJECT_SOURCE_DIR}/../index.js --outfile=index.js
+  COMMAND ${bundle} ${PROJECT_SOURCE_DIR}/../carry/index.js --outfile=carry.js
   COMMAND ${bundle} ${PROJECT_SOURCE_DIR}/software_verifier.js --outfile=software_verifier.js
   COMMAND ${bundle} ${PROJECT_SOURCE_DIR}/caption_decoder.js --outfile=caption_decoder.js
   COMMAND ${bundle} ${PROJECT_SOURCE_DIR}/../rewind/index.js --outfile=rewind.js

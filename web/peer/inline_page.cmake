@@ -31,3 +31,8 @@ execute_process(COMMAND base64 -w0 rules.wasm OUTPUT_VARIABLE rules COMMAND_ERRO
 string(REPLACE "</html>" "<script type=\"module\" async>${script}</script>
 <script id=\"rules\" type=\"text/plain\">${rules}</script>\n</html>" page "${page}")
 file(WRITE index.html "${page}")
+
+# The hidden frame of mixcast-loader.
+file(READ carry.js script)
+file(WRITE carry.html "<!doctype html>\n<meta charset=\"utf-8\">\n<title>mixcast</title>
+<script id=\"rules\" type=\"text/plain\">${rules}</script>\n<script type=\"module\">${script}</script>\n")

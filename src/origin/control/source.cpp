@@ -57,6 +57,9 @@ Result<Source> udp_input(const Address& address, const std::string& query) {
 Result<Source> Source::parse(const std::string& text) {
   if (text == "-") return Source{.kind = "stdin"};
   if (text == "test") return Source{.kind = "test"};
+  // A signed address is a secret.
+  if (text.starts_with("http://") || text.starts_with("https://"))
+    return Source{.kind = "hls", .settings = {"MIXCAST_PLAYLIST=" + text}};
   for (const std::string kind : {"rtmp", "rtmps", "srt", "udp", "whip", "whips"}) {
     if (!text.starts_with(kind + "://")) continue;
     const std::string url =
@@ -69,8 +72,9 @@ Result<Source> Source::parse(const std::string& text) {
     return Source{.kind = kind, .address = *address};
   }
   if (access(text.c_str(), R_OK) == 0) return Source{.kind = "file", .path = text};
-  return fail("'{}' is not a readable file, 'test', '-', or an rtmp://, srt://, whip:// or udp:// address",
-              text);
+  return fail(
+      "'{}' is not a readable file, 'test', '-', or an rtmp://, srt://, whip://, udp:// or https:// address",
+      text);
 }
 
 }  // namespace mixcast

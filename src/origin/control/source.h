@@ -10,8 +10,8 @@ namespace mixcast {
 
 // One --input of `mixcast broadcast`.
 struct Source {
-  std::string
-      kind;  // "rtmp", "rtmps", "srt", "srt-caller", "udp", "whip", "whips", "file", "test" or "stdin".
+  // "rtmp", "rtmps", "srt", "srt-caller", "udp", "whip", "whips", "hls", "carry", "file", "test" or "stdin".
+  std::string kind;
   std::string path;                              // A file's.
   Address address;                               // Where the first seven listen, or call.
   std::string senders;                           // Of "udp": a SenderList, if it has one.

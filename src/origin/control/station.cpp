@@ -30,7 +30,10 @@ std::optional<Ledger> events_in(const api::SettingsStore& store) {
 Result<std::unique_ptr<Station>> Station::open(const BroadcastOptions& options, const Identity& identity) {
   auto store = read_poster(options.page.poster).and_then([&](const SharedPoster& poster) {
     return api::SettingsStore::open({.folder = options.origin.data / kFolder,
-                                     .page = {options.page.title, options.page.starts_at, poster},
+                                     .page = {.title = options.page.title,
+                                              .starts_at = options.page.starts_at,
+                                              .poster = poster,
+                                              .is_carried = options.sources.front().kind == "carry"},
                                      .stream_key = identity.stream_key,
                                      .etcd = options.origin.standby.etcd,
                                      .key = identity.key,

@@ -100,7 +100,7 @@ Conditions Stocktaker::conditions(Instant now, const OriginStats& stats, const T
   return {
       .stream = gauge_.input().rate(now),
       .keyframe_interval = gauge_.input().keyframe_interval(now),
-      .burst = gauge_.input().burst(now),
+      .burst = options_.sources.front().kind == "carry" ? Duration{} : gauge_.input().burst(now),
       .uplink = options_.config.uplink,
       .viewers = audience.viewers,
       .counted = audience.receiving + audience.shed,

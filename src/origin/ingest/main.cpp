@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "origin/ingest/ffmpeg.h"
+#include "origin/ingest/hls/input.h"
 #include "origin/ingest/listeners.h"
 #include "origin/ingest/orders.h"
 #include "platform/os/backlog.h"
@@ -14,7 +15,7 @@ namespace {
 
 constexpr std::string_view kUsage =
     "usage: mixcast-ingest [program N]... [transcode HEIGHT:KBPS]... [language CODE]... [rung NAME]... "
-    "[marks] [log FOLDER] {test | stdin | file PATH | "
+    "[marks] [log FOLDER] {test | stdin | hls | carry | file PATH | "
     "{rtmp|rtmps|srt|srt-caller|udp|whip|whips} IP:PORT[?SENDERS] ...}";
 
 std::string setting(const char* name) {
@@ -69,6 +70,8 @@ Result<> run(std::vector<std::string> words) {
   announce_writer(STDOUT_FILENO);
   if (words.size() == 1 && words[0] == "test") return play_test_pattern(stage);
   if (words.size() == 1 && words[0] == "stdin") return play_stdin(stage);
+  if (words.size() == 1 && (words[0] == "hls" || words[0] == "carry"))
+    return follow_hls(setting("MIXCAST_PLAYLIST"), words[0] == "carry", stage);
   if (words.size() == 2 && words[0] == "file") return play_file(words[1], stage);
   if (words.empty() || words.size() % 2 != 0) return fail("{}", kUsage);
   return serve_encoders(words, stage);

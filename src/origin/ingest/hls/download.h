@@ -1,0 +1,43 @@
+#pragma once
+
+#include <string>
+
+#include "base/bytes.h"
+#include "base/result.h"
+#include "base/units.h"
+
+namespace mixcast::ingest::hls {
+
+inline constexpr std::size_t kMostSegmentBytes = 64 << 20;
+inline constexpr std::string_view kNamedByQuery =
+    "segments whose addresses differ only in the query cannot be carried";
+
+// One segment of HLS.
+struct Download {
+  std::size_t track = 0;  // In the Lineup.
+  std::string name;       // See Resource::name().
+  std::string address;    // Its URL without the query, and then its name.
+  Bytes bytes;            // The packager's if it is carried, and else MPEG-TS in the clear.
+  Duration duration{};
+  Duration target{};       // The longest that its playlist allows.
+  Duration behind{};       // How long the segments after it play, which are listed already.
+  std::size_t listed = 0;  // How many segments its playlist has, up to this one.
+  bool is_discontinuous = false;
+};
+
+// Makes one live MPEG-TS of all tracks' segments. It owns no clock.
+class Muxer {
+ public:
+  virtual ~Muxer() = default;
+
+  // After a failure it is of no more use.
+  virtual Result<> add(Instant now, Download download) = 0;
+  // The TS packets that are due.
+  [[nodiscard]] virtual Bytes poll(Instant now) = 0;
+  [[nodiscard]] virtual Instant next_wakeup() const = 0;
+  [[nodiscard]] virtual bool is_empty() const = 0;
+  // Only a packager that outruns real time fills it.
+  [[nodiscard]] virtual bool is_full() const = 0;
+};
+
+}  // namespace mixcast::ingest::hls

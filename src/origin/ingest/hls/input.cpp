@@ -1,0 +1,80 @@
+#include "origin/ingest/hls/input.h"
+
+#include "origin/ingest/hls/follower.h"
+#include "origin/ingest/hls/interleaver.h"
+#include "origin/ingest/hls/wrapper.h"
+
+namespace mixcast::ingest {
+namespace {
+
+using namespace hls;
+
+constexpr Duration kRetryPeriod = 500ms;
+constexpr Duration kLongestSleep = 200ms;
+
+// A refusal of a media playlist shows here too, so that it comes at the start.
+tl::expected<Lineup, Trouble> probe(http::Downloader& downloader, const Site& site) {
+  return fetch_lineup(downloader, site).and_then([&](Lineup lineup) {
+    std::string ignored;
+    return fetch_playlist(downloader, lineup.tracks.front().uri, site.wishes, ignored)
+        .map([&](const Playlist&) { return lineup; });
+  });
+}
+
+Lineup await_lineup(http::Downloader& downloader, const Site& site) {
+  for (std::string told;; std::this_thread::sleep_for(kRetryPeriod)) {
+    const auto lineup = probe(downloader, site);
+    if (lineup) return *lineup;
+    if (std::exchange(told, lineup.error().why) != lineup.error().why)
+      tell("waiting for the packager: " + told);
+  }
+}
+
+// Until the master playlist has other tracks, and all that had come is out.
+Result<> publish(Follower& follower, Muxer& muxer, const std::string& who, Stage& stage) {
+  std::unique_ptr<Stage::Turn> turn;
+  Instant given_up_at = kLongAgo;
+  while (!follower.is_outdated() || !muxer.is_empty()) {
+    const Instant until = std::min(turn ? muxer.next_wakeup() : kNever, host_now() + kLongestSleep);
+    if (muxer.is_full()) std::this_thread::sleep_for(until - host_now());
+    auto download = muxer.is_full() ? std::nullopt : follower.await(until);
+    if (download) {
+      given_up_at = host_now() + 3 * download->target + kYieldAfterSilence;
+      if (auto added = muxer.add(host_now(), std::move(*download)); !added) return added;
+      if (!turn) turn = stage.claim(who, [] {});
+    }
+    if (!turn) continue;
+    if (const Bytes due = muxer.poll(host_now()); !due.empty()) turn->write(due);
+    if (!muxer.is_empty()) continue;
+    const bool has_ended = follower.has_ended();
+    if (has_ended) turn->note_goodbye();
+    if (has_ended || host_now() > given_up_at) turn.reset();
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<> follow_hls(const std::string& url, bool is_carried, Stage& stage) {
+  const InputPlan& plan = stage.plan();
+  const Site site{url, {is_carried, !plan.renditions.empty(), plan.programs, plan.rung_names}};
+  http::Downloader downloader{{}};
+  const auto first = probe(downloader, site);
+  if (!first && first.error().is_refusal) return fail("{}", first.error().why);
+  tell("ready: following the playlist");
+  for (bool is_under_way = first.has_value();; is_under_way = false) {
+    const Lineup lineup = is_under_way ? *first : await_lineup(downloader, site);
+    // How long ago the newest segment came is not known, and an input would keep that as delay for good.
+    Follower follower{site, lineup, is_carried || !is_under_way};
+    std::unique_ptr<Muxer> muxer;
+    if (is_carried)
+      muxer = std::make_unique<Wrapper>(host_now(), wall_clock(), lineup);
+    else
+      muxer = std::make_unique<Interleaver>(lineup);
+    if (auto published = publish(follower, *muxer, http::public_part(url), stage); !published)
+      return published;
+    tell("the master playlist has changed");
+  }
+}
+
+}  // namespace mixcast::ingest

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "origin/ingest/hls/download.h"
+
+namespace mixcast::ingest::hls {
+
+// When the frames of each track's segments are due. A packager delivers seconds at a time, and the origin
+// must get them as from an encoder: at their own pace, and with all tracks in step.
+//
+// An *anchor* ties one timestamp to our clock. A segment keeps to the newest anchor that makes it follow its
+// track's last one. If none does, its timestamps have jumped or the packager has lost time, and it sets a new
+// anchor, which the other tracks take up in turn. A packager that stalls and catches up needs none: its
+// backlog is overdue, as an encoder's would be.
+class Timetable {
+ public:
+  // For a packager's and the network's jitter.
+  static constexpr Duration kReserve = 1s;
+
+  struct Anchor {
+    std::int64_t dts = 0;
+    Instant at;
+
+    [[nodiscard]] Instant due(std::int64_t other) const;
+  };
+
+  // `first_dts` is that of the segment's main stream.
+  [[nodiscard]] Anchor place(Instant now, const Download& download, std::int64_t first_dts);
+
+ private:
+  std::deque<Anchor> anchors_;           // The newest first.
+  std::map<std::size_t, Instant> ends_;  // Of each track's last segment.
+};
+
+}  // namespace mixcast::ingest::hls

@@ -1,0 +1,146 @@
+#include "origin/ingest/hls/wrapper.h"
+
+#include <sodium.h>
+
+#include "origin/ingest/hls/blank_video.h"
+
+namespace mixcast::ingest::hls {
+namespace {
+
+constexpr int kFramesPerKeyframe = 12;  // A viewer starts, changes rung and recovers only there.
+constexpr double kPace = 1.1;           // Times real time.
+constexpr double kHurriedPace = 1.5;    // While another segment waits.
+constexpr Duration kShortestSpread = 200ms;
+constexpr std::size_t kMostNoticesRepeated = 3;
+constexpr std::size_t kMostWaiting = 32;
+constexpr std::size_t kAddressesKept = 8;
+constexpr std::size_t kLongestName = 1000;
+constexpr std::size_t kIdBytes = 8;
+constexpr std::uint8_t kEveryRung = 0xff;
+
+enum Record : std::uint8_t { kRung = 1, kNotice = 2, kPart = 3 };
+
+void append(Bytes& out, ByteView bytes) { out.insert(out.end(), bytes.begin(), bytes.end()); }
+
+Bytes record_of(Record kind, std::size_t size, const auto& fill) {
+  Bytes record(5 + size);
+  Writer writer{record};
+  writer.u8(kind);
+  writer.u32(size);
+  fill(writer);
+  return record;
+}
+
+}  // namespace
+
+Wrapper::Wrapper(Instant now, EventTime clock, Lineup lineup)
+    : lineup_(std::move(lineup)),
+      programs_(lineup_),
+      queues_(lineup_.tracks.size()),
+      zero_(now - clock.time_since_epoch()),
+      frame_((now - zero_) / kFramePeriod) {}
+
+Result<> Wrapper::add(Instant /*now*/, Download download) {
+  Queue& own = queues_[download.track];
+  for (const Queue& queue : queues_) {
+    if (&queue != &own && std::ranges::count(queue.addresses, download.address) > 0)
+      return fail("refused {}: {}", download.name, kNamedByQuery);
+  }
+  if (download.name.size() > kLongestName)
+    return fail("refused a segment whose name has over {} bytes", kLongestName);
+  own.addresses.push_back(download.address);
+  if (own.addresses.size() > kAddressesKept) own.addresses.pop_front();
+  if (download.bytes.empty()) return {};
+  Parcel& parcel = own.waiting.emplace_back(Parcel{std::move(download)});
+  crypto_hash_sha256(parcel.sha256.data(), parcel.download.bytes.data(), parcel.download.bytes.size());
+  return {};
+}
+
+bool Wrapper::is_full() const {
+  return std::ranges::any_of(queues_,
+                             [](const Queue& queue) { return queue.waiting.size() >= kMostWaiting; });
+}
+
+bool Wrapper::has_cargo() const {
+  return !std::ranges::all_of(queues_, [](const Queue& queue) { return queue.waiting.empty(); });
+}
+
+Bytes Wrapper::poll(Instant now) {
+  if (now < next_wakeup()) return {};
+  // Frames that a pause has cost are left out, and their cargo goes later.
+  const bool has_paused = now - next_wakeup() > kFramesPerKeyframe * kFramePeriod;
+  frame_ = has_paused ? (now - zero_) / kFramePeriod : frame_ + 1;
+  // H.264 allows no two keyframes in a row with the same header.
+  const bool is_due = frame_ % kFramesPerKeyframe == 0 && since_keyframe_ != 0;
+  since_keyframe_ = has_paused || is_due ? 0 : since_keyframe_.value_or(-1) + 1;
+  const bool is_keyframe = since_keyframe_ == 0;
+
+  had_cargo_ = has_cargo();
+  Bytes shared = take_notices(is_keyframe);
+  for (std::size_t track = 0; track < queues_.size(); ++track) {
+    if (!lineup_.tracks[track].is_variant()) append(shared, take_parts(queues_[track]));
+  }
+  const std::int64_t stamp = frame_ * (kTsTicksPerSecond * kFramePeriod / 1s) % (std::int64_t{1} << 33);
+  Bytes out;
+  for (std::size_t track = 0; track < queues_.size() && lineup_.tracks[track].is_variant(); ++track) {
+    Bytes cargo = record_of(kRung, 1, [&](Writer& writer) { writer.u8(track); });
+    append(cargo, shared);
+    append(cargo, take_parts(queues_[track]));
+    const Bytes picture = blank_picture(lineup_.tracks[track].height, *since_keyframe_, cargo);
+    programs_.add_pes(out, Programs::video_pid(track),
+                      {.stream = PesPacket::kVideoStream,
+                       .label = {PesBuffer::Stamps{stamp, stamp}, is_keyframe},
+                       .payload = picture,
+                       .pcr = stamp,
+                       .aligned = true});
+  }
+  return out;
+}
+
+Bytes Wrapper::notice_of(const Parcel& parcel) const {
+  const Download& download = parcel.download;
+  return record_of(kNotice, 39 + download.name.size(), [&](Writer& writer) {
+    writer.bytes(parcel.sha256);
+    writer.u32(download.bytes.size());
+    writer.u8(download.track);
+    writer.u8(lineup_.tracks[download.track].is_variant() ? download.track : kEveryRung);
+    writer.u8(std::min<std::size_t>(download.listed, UINT8_MAX));
+    std::ranges::copy(download.name, writer.reserve(download.name.size()).begin());
+  });
+}
+
+Bytes Wrapper::take_notices(bool repeats) {
+  Bytes notices;
+  for (Queue& queue : queues_) {
+    if (repeats) append(notices, queue.last_notice);
+    for (std::size_t place = 1; Parcel & parcel : queue.waiting) {
+      if (!std::exchange(parcel.is_announced, true) || (repeats && place < kMostNoticesRepeated))
+        append(notices, notice_of(parcel));
+      ++place;
+    }
+  }
+  return notices;
+}
+
+Bytes Wrapper::take_parts(Queue& queue) {
+  if (queue.waiting.empty()) return {};
+  Parcel& parcel = queue.waiting.front();
+  const ByteView all = parcel.download.bytes;
+  const double share = (queue.waiting.size() > 1 ? kHurriedPace : kPace) * to_seconds(kFramePeriod) /
+                       to_seconds(std::max(parcel.download.duration, kShortestSpread));
+  const ByteView part = all.subspan(
+      parcel.sent, std::min(all.size() - parcel.sent,
+                            1 + static_cast<std::size_t>(share * static_cast<double>(all.size()))));
+  Bytes record = record_of(kPart, kIdBytes + 4 + part.size(), [&](Writer& writer) {
+    writer.bytes(ByteView{parcel.sha256}.first(kIdBytes));
+    writer.u32(parcel.sent);
+    writer.bytes(part);
+  });
+  parcel.sent += part.size();
+  if (parcel.sent < all.size()) return record;
+  queue.last_notice = notice_of(parcel);
+  queue.waiting.pop_front();
+  return record;
+}
+
+}  // namespace mixcast::ingest::hls

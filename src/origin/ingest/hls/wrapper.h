@@ -1,0 +1,54 @@
+#pragma once
+
+#include <deque>
+
+#include "origin/ingest/hls/download.h"
+#include "origin/ingest/hls/programs.h"
+
+namespace mixcast::ingest::hls {
+
+// Carries a site's segments unparsed, as the cargo of blank pictures (docs/spec/carrying.md). To all that
+// follows, from the input log to a page's sources, they are an encoder's ladder.
+//
+// A mesh books a steady rate, so each segment is spread over a little less than its own duration.
+class Wrapper final : public Muxer {
+ public:
+  static constexpr Duration kFramePeriod = 40ms;
+
+  // Timestamps and keyframes go by `clock`, the time at `now`, so that a standby has the same.
+  Wrapper(Instant now, EventTime clock, Lineup lineup);
+
+  Result<> add(Instant now, Download download) override;
+  [[nodiscard]] Bytes poll(Instant now) override;
+  [[nodiscard]] Instant next_wakeup() const override { return zero_ + (frame_ + 1) * kFramePeriod; }
+  [[nodiscard]] bool is_empty() const override { return !had_cargo_ && !has_cargo(); }
+  [[nodiscard]] bool is_full() const override;
+
+ private:
+  struct Parcel {
+    Download download;
+    std::array<std::uint8_t, 32> sha256{};
+    std::size_t sent = 0;
+    bool is_announced = false;
+  };
+  struct Queue {
+    std::deque<Parcel> waiting;
+    Bytes last_notice;                  // Of the segment before those.
+    std::deque<std::string> addresses;  // Of the latest segments.
+  };
+
+  [[nodiscard]] bool has_cargo() const;
+  [[nodiscard]] Bytes notice_of(const Parcel& parcel) const;
+  [[nodiscard]] Bytes take_notices(bool repeats);
+  [[nodiscard]] Bytes take_parts(Queue& queue);
+
+  Lineup lineup_;
+  Programs programs_;
+  std::vector<Queue> queues_;  // By track.
+  Instant zero_;               // Of the clock.
+  std::int64_t frame_;         // The latest, counted from then.
+  std::optional<int> since_keyframe_;
+  bool had_cargo_ = false;  // The latest frame. A reader knows that it is whole only by the next.
+};
+
+}  // namespace mixcast::ingest::hls

@@ -1,0 +1,77 @@
+// The hidden frame that mixcast-loader (../loader) puts into a site. It takes part in a carried event as the watch page
+// would, and passes what it has verified to that site. So the viewer is always of the mesh's version.
+
+import { followEvent } from "../event.js";
+import { parseLink } from "../peer.js";
+import { Reception } from "../reception.js";
+import { Sharing } from "../sharing.js";
+import { CargoReader } from "./cargo.js";
+
+/** @typedef {import("../loader/frame.js").Wishes} Wishes */
+
+const LAST_VIDEO_MS = 6000; // A viewer that joins sooner after the end would get its last seconds again.
+const LONGEST_DROUGHT_MS = 30_000; // While the event is on the air. Then it begins afresh.
+
+const link = parseLink(location.hash);
+const sharing = new Sharing(document.createElement("input"), () => reception?.followSharing());
+/** @type {Reception | undefined} Once the site has said what the event is. */
+let reception;
+/** @type {Wishes} */
+let wishes = { isWanted: true, shares: false, rung: null, playback: "joining" };
+/** @type {import("../reception.js").News & {carried?: boolean, on_air?: boolean}} */
+let news = {};
+let status = { state: "joining" };
+let cargoAt = 0;
+let opensAt = 0;
+
+// Until the player's quality is known, the lowest rung costs its line the least.
+function wish() {
+  const name = wishes.rung === null ? undefined : reception?.supply?.rungs[wishes.rung]?.name;
+  return name ? { name } : { maxHeight: 1 };
+}
+
+/** @param {import("../stream/supply.js").Supply} supply */
+async function passOn(supply) {
+  cargoAt = performance.now();
+  while (reception?.supply === supply) {
+    const [video, reader] = [supply.openVideo().getReader(), new CargoReader()];
+    for (let media; (media = (await video.read()).value); ) {
+      for (const cargo of reader.push(media)) parent.postMessage({ mixcastCargo: cargo }, "*", cargo.parts.map(({ bytes }) => bytes.buffer));
+      cargoAt = performance.now();
+    }
+  }
+}
+
+function steer() {
+  if (!reception) return;
+  const now = performance.now();
+  const isOn = wishes.isWanted && reception.isInShare && news.carried !== false;
+  if (status.state === "ended") [status, opensAt] = [{ state: "joining" }, now + LAST_VIDEO_MS];
+  if (!isOn || now < opensAt || (news.on_air && now - cargoAt > LONGEST_DROUGHT_MS)) reception.leave();
+  if (isOn && now >= opensAt && !reception.supply) passOn(reception.open());
+  status = reception.supply ? reception.steer(reception.supply, status.state === "live", wish()) : { state: "joining" };
+  reception.tellReport({ state: reception.supply && status.state !== "refused" ? wishes.playback : "ended", rung: String(Reflect.get(status, "rung") ?? ""), delayMs: 0, byHls: false }, status);
+  const state = !reception.isInShare ? "off" : news.carried === false ? "uncarried" : status.state === "refused" ? "refused" : "joining";
+  parent.postMessage({ mixcastState: state }, "*");
+}
+
+/** @param {typeof news} latest */
+function handleNews(latest) {
+  news = latest;
+  if (link && !reception) reception = new Reception(link, { onChange: steer, firstWish: wish, shares: () => wishes.shares && sharing.isOn, waits: true });
+  reception?.describe(news);
+  steer();
+}
+
+addEventListener("message", ({ source, data }) => {
+  if (source !== parent || !data?.mixcastWishes) return;
+  wishes = data.mixcastWishes;
+  reception?.followSharing();
+});
+addEventListener("pagehide", () => {
+  reception?.leave();
+  reception?.report.leave();
+});
+parent.postMessage({ mixcastState: link ? "joining" : "link" }, "*");
+if (link) followEvent(link.id, handleNews);
+setInterval(steer, 100);
