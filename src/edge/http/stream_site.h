@@ -104,6 +104,7 @@ class StreamSite {
                                                                 const http::Request& request, Client& client);
   [[nodiscard]] tracking::Door::Standing hold_seat(Instant now, const Client& client);
   [[nodiscard]] bool make_room(const Client& newcomer);
+  [[nodiscard]] double backlog_kbps(Instant now) const;
   void open(ClientId id, const std::weak_ptr<http::Stream>& stream);
   void forget(ClientId id);
   void send_video(Instant now, Client& client);
@@ -139,6 +140,8 @@ class StreamSite {
   Rate bandwidth_;
   Rate for_confined_;
   Rate to_resume_;
+  double backlog_kbps_ = 0;
+  Instant backlog_at_ = kLongAgo;
   stream::Rungs rungs_;
   stream::Windows windows_;
   std::array<int, kMaxRungs + 1> streams_{};  // By rung.
