@@ -204,7 +204,7 @@ void Viewer::steer(Instant now) {
 
 // The playout delay grows to what the next rung needs before playback goes over to it.
 void Viewer::note_other_rung(Instant now, const Swarm& swarm, const Decoded& decoded) {
-  if (decoded.age > tuning::kLiveAge) return;
+  if (decoded.age > neighbors().live_age()) return;
   joiner_.note_other_rung(now);
   if (!swarms_.carries(swarm) && decoded.holdup == wire::Holdup::kNone)
     playback_.jitter_buffer().note_decoded(now, decoded.age);
@@ -215,6 +215,7 @@ void Viewer::tick(Instant now) {
   if (leave_at_ != kNever) return hand_over(now);
   if (now >= trackers_.next_wakeup()) trackers_.handle_wakeup(now);
   handle_tracker_news(now);
+  host_.table->slack = slack();
   admit(now);
   joiner_.note_supply(swarms_.watched().exchange().stream_in_reach(now),
                       swarms_.watched().lanes().supplied() || backing_.carries);
@@ -247,6 +248,12 @@ void Viewer::hand_over(Instant now) {
   for (Swarm* swarm : swarms_.all()) swarm->exchange().leave();
 }
 
+// Outside a shard, nobody stands behind a wait that was in vain.
+Duration Viewer::slack() const {
+  if (!trackers_.edge()) return 0ms;
+  return std::clamp<Duration>(playback_.kept_delay() - tuning::kLiveAge, 0ms, 2 * tuning::kLiveAge);
+}
+
 // Why nothing plays.
 std::string_view Viewer::hindrance(Instant now) const {
   if (const auto flaw = trackers_.wallet().flaw()) return reason_for(*flaw);
@@ -277,7 +284,8 @@ Situation Viewer::situation(Instant now, const Swarm& swarm) const {
                       .playout = playback_.delay(),
                       .playing = playback_.playing() || !plays(swarm),
                       .in_step = playback_.in_step(),
-                      .live_edge = live_edge(swarm)};
+                      .live_edge = live_edge(swarm),
+                      .shares_line = backing_.shares_line};
   if (plays(swarm)) {
     situation.waited = joiner_.waited();
     situation.first_wanted = joiner_.first_repaired();

@@ -86,6 +86,7 @@ class Viewer final : public Node, private Swarm::Player {
   void admit(Instant now);
   void hand_over(Instant now);
 
+  [[nodiscard]] Duration slack() const;
   [[nodiscard]] std::string_view hindrance(Instant now) const;
   [[nodiscard]] Duration deserted_for(Instant now) const;
 

@@ -53,14 +53,18 @@ struct ViewerConfig {
 struct DelayRange {
   Duration least{};
   Duration most = kMaxDelay;
+  // A page's buffer lies behind the viewer, and hides its pace. So it goes back to `least` within moments,
+  // and keeps to `most` even in step.
+  bool is_hidden = false;
 };
 
 // What a source of whole segments beside the mesh, a safety net, does for a viewer.
 struct Backing {
-  bool works = false;    // So a viewer that is shed plays on.
-  bool carries = false;  // It brings much of the stream, so a picture says nothing of the lanes.
-  DelayRange delay;      // At which it can bring a segment in time.
-  Rate claim;            // On the organizer's cap.
+  bool works = false;        // So a viewer that is shed plays on.
+  bool carries = false;      // It brings much of the stream, so a picture says nothing of the lanes.
+  DelayRange delay;          // At which it can bring a segment in time.
+  Rate claim;                // On the organizer's cap.
+  bool shares_line = false;  // It is taking a part of the downlink.
 };
 
 struct Decoded {

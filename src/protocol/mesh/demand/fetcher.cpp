@@ -28,6 +28,10 @@ constexpr int kBatch = 4;
 constexpr Duration kLeastSlack = 16ms;  // One step on the wire.
 constexpr int kMostBlocking = 4;        // Wants.
 
+// In percent of the slack.
+constexpr int kLeafsPatience = 30;
+constexpr int kRelaysPatience = 18;
+
 // An order that is this late is placed elsewhere, and its neighbor is not asked again for a while.
 constexpr Duration kOrderMargin = 50ms;
 constexpr Duration kSecondChance = 300ms;
@@ -59,11 +63,11 @@ Duration useful_for(SegmentId id, const Situation& situation) {
 bool picture_waits(const Situation& situation) { return situation.playing && !situation.in_step; }
 
 // A joiner's backlog has no deadline, since it plays only once that has come.
-std::optional<Duration> slack_of(Duration age, bool live, const Situation& situation) {
+std::optional<Duration> slack_of(Duration age, bool live, const Situation& situation, Duration live_age) {
   if (!situation.playing && !live) return std::nullopt;
   // One that has waited long presses for the few packets that a keyframe from the lanes lacks.
   if (!situation.playing) return situation.overdue() > 0ms ? tuning::kLastTry : tuning::kLiveAge;
-  const Duration due = live ? std::min(situation.playout, tuning::kLiveAge) : situation.playout;
+  const Duration due = live ? std::min(situation.playout, live_age) : situation.playout;
   // No slack at all asks for a rescue.
   return std::max<Duration>(due - age, picture_waits(situation) ? 0ms : kLeastSlack);
 }
@@ -161,7 +165,7 @@ bool Fetcher::plan(Instant now, const Situation& situation) {
 
   const Neighbors& neighbors = neighbors_.all();
   const Instant clock = std::min(now, neighbors_.clock().now() + tuning::kTick);
-  const Duration blocking_age = std::max(situation.playout - 2 * tuning::kTwoTries, tuning::kLiveAge);
+  const Duration blocking_age = std::max(situation.playout - 2 * tuning::kTwoTries, neighbors_.live_age());
   int may_block = picture_waits(situation) && is_on(Rule::kRescue) ? kMostBlocking : 0;
   int paced = pacer_.allowance(now, neighbors_.inbound_loss(), store_.stream_rate(), lanes_share(now));
   int room = window(now, clock, situation.playing);
@@ -282,17 +286,29 @@ int Fetcher::packets_in(Duration span) const {
   return static_cast<int>(store_.stream_rate().bytes_in(span) / kPacketBytes) + 1;
 }
 
-bool Fetcher::counts_on(Instant clock, const Want& want, wire::Lane lane) {
+// For how much longer it waits for a lane than it would in a hurry. A relay repairs sooner than a leaf, so
+// that one repair serves all below it.
+Duration Fetcher::patience(Instant clock, const Want& want, wire::Lane lane,
+                           const Situation& situation) const {
+  const bool is_live = situation.playing && want.id >= situation.live_edge && lanes_share(clock) > 0;
+  if (!is_live || clock - want.born > situation.playout - tuning::kLiveAge) return 0ms;
+  return neighbors_.slack() * (lanes_.receivers(lane) > 0 ? kRelaysPatience : kLeafsPatience) / 100;
+}
+
+bool Fetcher::counts_on(Instant clock, const Want& want, wire::Lane lane, Duration patience) {
   const Placed* placed = lanes_[lane].covering(want.id);
   const Neighbor* supplier = placed != nullptr ? neighbors_.find(placed->supplier) : nullptr;
-  if (supplier == nullptr) return false;
+  // A new supplier would bring the lane's past too.
+  if (supplier == nullptr)
+    return patience > 0ms && lanes_[lane].covering(wire::kNoEnd - 1) == nullptr &&
+           clock - want.born < store_.decode_age() + patience;
   const Instant answered = placed->placed + supplier->path.round_trip();
   if (wire::contains(stalled_, lane) && clock > answered + timer_.margin()) return false;
 
   const Duration age = std::max(lanes_[lane].usual_age(), placed->standing ? 0ms : placed->promised);
   const Instant due = std::max(want.born + std::min(age, tuning::kStillLive), answered);
   const HeldSegment* segment = store_.find(want.id);
-  if (clock <
+  if (clock - patience <
       timer_.overdue_at({due, want.lane_moved[lane]}, segment != nullptr ? segment->burst() : Burst{}))
     return true;
   if (segment != nullptr && timer_.stalled(clock, {due, lane_moved_[lane]})) stalled_ |= wire::only(lane);
@@ -305,14 +321,15 @@ Fetcher::Shortfall Fetcher::shortfall(Instant clock, Want& want, const Situation
   // A guess that is too low costs another round trip, and the picture waits for that.
   if (segment == nullptr && blocking && clock - want.born > tuning::kLiveAge)
     deficit = std::clamp(packets_in(store_.interval()), deficit, coding::kMaxBlocks);
-  Shortfall result{.want = &want,
-                   .packets = deficit - want.on_order(clock),
-                   .blocking = blocking,
-                   .slack = slack_of(clock - want.born, want.id >= situation.live_edge, situation)};
+  Shortfall result{
+      .want = &want,
+      .packets = deficit - want.on_order(clock),
+      .blocking = blocking,
+      .slack = slack_of(clock - want.born, want.id >= situation.live_edge, situation, neighbors_.live_age())};
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     const int owed = segment != nullptr ? segment->owed(lane) : deficit;
     if (owed == 0) continue;
-    if (counts_on(clock, want, lane))
+    if (counts_on(clock, want, lane, patience(clock, want, lane, situation)))
       result.packets -= owed;
     else
       result.late_lanes |= wire::only(lane);
@@ -348,7 +365,7 @@ std::optional<Duration> Fetcher::wait_for(Instant now, const Neighbor& neighbor,
 std::optional<Duration> Fetcher::guess_wait(Instant now, const Neighbor& neighbor,
                                             const Shortfall& shortfall) const {
   const HeldSegment* segment = store_.find(shortfall.want->id);
-  if (segment == nullptr || now - segment->born() > tuning::kLiveAge + segment->burst().total())
+  if (segment == nullptr || now - segment->born() > neighbors_.live_age() + segment->burst().total())
     return std::nullopt;
   const Instant paced = segment->born() + segment->burst().total() * 3 / 4;
   const Instant decodes = paced + neighbor.offer.decode_age;

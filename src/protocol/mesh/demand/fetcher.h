@@ -74,7 +74,9 @@ class Fetcher {
   [[nodiscard]] double lanes_share(Instant now) const;
   [[nodiscard]] int deficit(SegmentId id, const Situation& situation) const;
   [[nodiscard]] int packets_in(Duration span) const;
-  [[nodiscard]] bool counts_on(Instant clock, const Want& want, wire::Lane lane);
+  [[nodiscard]] bool counts_on(Instant clock, const Want& want, wire::Lane lane, Duration patience);
+  [[nodiscard]] Duration patience(Instant clock, const Want& want, wire::Lane lane,
+                                  const Situation& situation) const;
   [[nodiscard]] Shortfall shortfall(Instant clock, Want& want, const Situation& situation, bool blocking);
   // How long its first packet would take, if the neighbor can be asked.
   [[nodiscard]] std::optional<Duration> wait_for(Instant now, const Neighbor& neighbor,

@@ -12,6 +12,7 @@ using State = Subscription::State;
 // below it.
 constexpr Duration kSwitchMargin = 42ms;
 constexpr Duration kRelayMargin = 10ms;
+constexpr int kCalmPercent = 10;         // Of the slack, which a move must gain too.
 constexpr Duration kMovePeriod = 800ms;  // The mean time between moves for the better, over all lanes.
 constexpr Duration kCrowdedPenalty = 50ms;
 constexpr Duration kStrandedWait = 300ms;  // For a break further up the lane to be mended.
@@ -128,7 +129,8 @@ bool Lanes::urgent(Instant now, wire::Lane lane) const {
   const Subscription& mine = lanes_[lane];
   return !mine.current() || mine.current()->standing == Standing::kEvicted ||
          mine.state() == State::kSilent || mine.falling_back(now) ||
-         (mine.state() == State::kCutOff && mine.in_state_for(now) > kStrandedWait);
+         (mine.state() == State::kCutOff &&
+          mine.in_state_for(now) > kStrandedWait + neighbors_.live_age() - tuning::kLiveAge);
 }
 
 bool Lanes::any_urgent(Instant now) const {
@@ -143,7 +145,8 @@ bool Lanes::falls_back_on(Instant now, PeerId peer) const {
 }
 
 Duration Lanes::margin(wire::Lane lane) const {
-  return lane == home() && bidder_.receivers(lane) >= 4 ? kRelayMargin : kSwitchMargin;
+  const Duration calm = neighbors_.slack() * kCalmPercent / 100;
+  return lane == home() && bidder_.receivers(lane) >= 4 ? kRelayMargin + calm / 3 : kSwitchMargin + calm;
 }
 
 Duration Lanes::cost(Instant now, wire::Lane lane) const {
@@ -297,7 +300,7 @@ Feed Lanes::feed(Instant now, wire::Lane lane, const Situation& situation) const
   Feed feed{.path = current ? current->path : wire::Path{}};
   feed.path.push_back(path_tag(neighbors_.self()));
   if (!current || lanes_[lane].state() == State::kCutOff || lanes_[lane].paused(now) ||
-      lanes_[lane].age(now) >= tuning::kLiveAge)
+      lanes_[lane].age(now) >= neighbors_.live_age())
     return feed;
   // A standby takes orders while it mends the break, so that all is in place when the packets come.
   if (situation.duty == lane || (lanes_[lane].state() == State::kFlowing && store_.flowing(now)))

@@ -28,6 +28,7 @@ class Lanes {
   [[nodiscard]] const Subscription& operator[](wire::Lane lane) const { return lanes_[lane]; }
   [[nodiscard]] wire::Lane home() const { return bidder_.home(); }
   [[nodiscard]] wire::Bid bid(wire::Lane lane) const { return bidder_.bid(lane); }
+  [[nodiscard]] int receivers(wire::Lane lane) const { return bidder_.receivers(lane); }
   // Those that it orders without spares.
   [[nodiscard]] wire::LaneSet lean() const;
   [[nodiscard]] bool supplied() const {

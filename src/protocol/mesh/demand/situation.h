@@ -17,6 +17,7 @@ struct Situation {
   bool wary = false;
   SegmentId first_wanted = 0;      // Nothing before it will be played.
   SegmentId live_edge = 0;         // Where the lanes begin.
+  bool shares_line = false;        // With a page's HTTP stream.
   std::optional<wire::Lane> duty;  // The lane in which it stands by.
   bool captive = false;            // It can reach only open hosts, or hardly anybody.
   Admission::State admission = Admission::State::kWatching;

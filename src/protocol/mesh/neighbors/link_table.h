@@ -39,6 +39,7 @@ class LinkTable {
   Instant heard = kLongAgo;
   Instant full_until = kLongAgo;
   Duration jitter{};
+  Duration slack{};         // See Neighborhood::slack().
   double inbound_loss = 0;  // The share of recent datagrams.
 
  private:

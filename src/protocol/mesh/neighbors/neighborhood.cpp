@@ -18,6 +18,9 @@ constexpr Duration kWithdrawal = tuning::kStatusPeriod + 50ms;
 constexpr Duration kLongestPush = tuning::kTwoTries + tuning::kLiveAge;
 // By then an order and its answer have each outlasted a hiccup. What comes later, nobody has ordered.
 constexpr Duration kLatestAnswer = 2 * tuning::kLongestHiccup + kLongestPush;
+// Of the slack: for late lanes, and for silent neighbors.
+constexpr int kLivePercent = 40;
+constexpr int kTrustPercent = 20;
 
 bool is_bulk(const wire::Message& message) {
   const auto* probe = std::get_if<wire::Probe>(&message);
@@ -123,6 +126,15 @@ std::int64_t Neighborhood::read_windows() {
     total += neighbor->held_back;
   }
   return total;
+}
+
+Duration Neighborhood::live_age() const { return tuning::kLiveAge + slack() * kLivePercent / 100; }
+
+// A full window is silent until it is acknowledged. An edge's silence is a whole shard's, and cannot wait.
+bool Neighborhood::suspects(const Neighbor& neighbor, Cadence cadence) const {
+  const Duration window = neighbor.windowed ? neighbor.path.round_trip() * 3 / 2 : 0ms;
+  const Duration trust = is_edge(neighbor.peer) ? 0ms : slack() * kTrustPercent / 100;
+  return neighbor.path.liveness().suspect(table_->clock.now() - window - trust, cadence);
 }
 
 bool Neighborhood::grant_favor(Instant now, const Neighbor& neighbor) {
@@ -233,7 +245,7 @@ bool Neighborhood::follow_links(Instant now, const std::optional<LinkMessage>& m
 void Neighborhood::turn_away(Instant now, const LinkMessage& message, const wire::Packet& packet) {
   const Entry* entry = by_link_[message.link].get();
   const Neighbor* known = entry != nullptr ? &entry->neighbor : in_other_rung(message.link);
-  if (!is_goodbye(packet) && (known == nullptr || now - known->opened > kCrossing)) {
+  if (!is_goodbye(packet) && (known == nullptr || table_->clock.now() - known->opened > kCrossing)) {
     say(wire::Goodbye{}, message.link, now, message.rung);
     part_if_unanswered(*table_, message);
   } else if (std::ranges::any_of(packet.messages, is_bulk)) {

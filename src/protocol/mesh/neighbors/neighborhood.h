@@ -57,13 +57,14 @@ class Neighborhood {
   [[nodiscard]] double inbound_loss() const { return table_->inbound_loss; }
   // Typical of all our paths.
   [[nodiscard]] Duration jitter() const { return table_->jitter; }
+  // By how much the viewer plays further behind than a mesh in a hurry needs, whatever its line does. It
+  // spends parts of that on waiting, since most of what is late comes by itself, and every order disturbs.
+  [[nodiscard]] Duration slack() const { return table_->slack; }
+  // The lanes have until this age to bring a segment.
+  [[nodiscard]] Duration live_age() const;
 
   // A neighbor's health. See PathHealth.
-  [[nodiscard]] bool suspects(const Neighbor& neighbor, Cadence cadence) const {
-    // A full window is silent until it is acknowledged.
-    const Duration grace = neighbor.windowed ? neighbor.path.round_trip() * 3 / 2 : 0ms;
-    return neighbor.path.liveness().suspect(table_->clock.now() - grace, cadence);
-  }
+  [[nodiscard]] bool suspects(const Neighbor& neighbor, Cadence cadence) const;
   [[nodiscard]] bool takes_orders(Instant now, const Neighbor& neighbor) const {
     const auto alive = [&](const Neighbor& each) {
       return !suspects(each, each.supplies() ? Cadence::kKeepalive : Cadence::kStatus);

@@ -96,6 +96,10 @@ class Playback {
   [[nodiscard]] Duration least_delay() const {
     return std::min(event_delay_.value_or(least_delay_), longest_);
   }
+  // So much of its delay it keeps however well the segments come.
+  [[nodiscard]] Duration kept_delay() const {
+    return playing_ ? std::min(delay_, std::max(range_.least, least_delay())) : 0ms;
+  }
   // Whether the time that promise 3 allows until the first picture is running out.
   [[nodiscard]] bool starts_late(Instant now) const { return played_ == 0 && now >= late_start_; }
   [[nodiscard]] Instant played_at() const { return played_at_; }
