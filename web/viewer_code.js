@@ -24,6 +24,7 @@ export class ViewerCode {
   /** @type {Record<string, ArrayBuffer>} */
   #parts = {};
   #nextPartAt = 0;
+  #measuredAt = 0;
 
   /** As fast as the line allows. */
   load() {
@@ -37,6 +38,15 @@ export class ViewerCode {
       script.then(URL.revokeObjectURL, () => {});
     });
     return (this.#code = { script, module });
+  }
+
+  /** The rate at which load() has just downloaded, which the downlink carries at least. Next to nothing if the cache had the files. */
+  takeKbps() {
+    const urls = Object.keys(PARTS).map((file) => new URL(file, import.meta.url).href);
+    const timings = /** @type {PerformanceResourceTiming[]} */ (urls.flatMap((url) => performance.getEntriesByName(url))).filter(({ responseEnd }) => responseEnd > this.#measuredAt);
+    this.#measuredAt = performance.now();
+    const spanMs = Math.max(...timings.map(({ responseEnd }) => responseEnd)) - Math.min(...timings.map(({ responseStart }) => responseStart));
+    return timings.reduce((bits, { transferSize }) => bits + 8 * transferSize, 0) / Math.max(spanMs, 10);
   }
 
   /** @param {boolean} hasSlack Call several times a second while the downlink is narrow. It stops load(), and fetches a part whenever there is slack. */

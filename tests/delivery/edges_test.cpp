@@ -92,6 +92,24 @@ TEST(Edges, ARefusalAfterACutProvesThatTheLineIsBack) {
   }
 }
 
+TEST(Edges, ThatAnswerSlowlyKeepTheRequestThatIsOnItsWayWhenTheLineIsBack) {
+  World world{1, true};
+  world.edges[0].answer_time = 750ms;
+  world.run_for(3s);
+  world.start_viewer(400ms);
+  world.run_for(3s);
+  ASSERT_EQ(world.open_streams(), 0);
+  world.cut_viewer_off();
+  world.viewer.status.edge_is_lost = true;
+  world.viewer.status.heard = world.now;
+  world.run_for(500ms);
+  world.viewer.status.heard = world.now + 600ms;
+  world.run_for(400ms);
+
+  EXPECT_TRUE(world.supply().is_served());
+  EXPECT_EQ(world.requests.size(), 2);
+}
+
 TEST(Edges, ABrief404OfOneThatHasServedIsAnOutageLikeAnyOther) {
   World world{1, true};
   world.run_for(5s);
@@ -125,7 +143,7 @@ TEST(Edges, AreToldWhatThePageKnowsOfItself) {
   world.run_for(1s);
 
   ASSERT_EQ(world.requests.size(), 3);
-  EXPECT_EQ(world.requests[0].options, "rung=auto&max_height=1&age_ms=2250");
+  EXPECT_EQ(world.requests[0].options, "rung=auto&max_height=1&age_ms=2450");
   EXPECT_THAT(world.requests[1].options, testing::MatchesRegex(".*&from=[0-9]+&age_ms=3300&resumes=1.*"));
   EXPECT_THAT(world.requests[2].options, testing::EndsWith("&resumes=1&tracked=1"));
 }
@@ -138,6 +156,18 @@ TEST(Edges, LearnThatAPageReachesNoViewer) {
   world.run_for(1s);
 
   EXPECT_EQ(world.requests.back().option("confined"), "1");
+}
+
+TEST(Edges, ThatAreFullAreAskedOftenByAPageThatHasNoOtherWay) {
+  for (Duration full = 10s; full < 30s; full += 1s) {
+    World world{1, true};
+    world.edges[0].refusal = {Reason::kFull, 1s};
+    world.run_for(full);
+    world.edges[0] = {};
+    world.run_for(2500ms);
+
+    EXPECT_TRUE(world.supply().is_served()) << to_ms(full) << " ms";
+  }
 }
 
 TEST(Edges, AreBoundedInNumber) {

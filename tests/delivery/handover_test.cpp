@@ -28,16 +28,13 @@ TEST(Handover, ToAMeshAtAnyDelayIsWithoutAGlitch) {
 }
 
 TEST(Handover, BehindEdgesComesAtOnceAndThePageKeepsABuffer) {
-  for (const auto& [shares, delay] : {std::pair{true, 1450}, {false, 2000}}) {
-    World world{2, true};
-    world.viewer.status.shares = shares;
-    join_mesh(world);
-    EXPECT_EQ(world.open_streams(), 0);
-    world.run_for(10s);
+  World world{2, true};
+  join_mesh(world);
+  EXPECT_EQ(world.open_streams(), 0);
+  world.run_for(15s);
 
-    EXPECT_TRUE(world.is_smooth());
-    EXPECT_NEAR(to_ms(world.shown.back().age), delay, 30);
-  }
+  EXPECT_TRUE(world.is_smooth());
+  EXPECT_NEAR(to_ms(world.shown.back().age), 2500, 30);
 }
 
 TEST(Handover, WaitsForAViewerThatPlaysOnlyWhatTheStreamGivesIt) {
@@ -144,6 +141,64 @@ TEST(Handover, WaitsForAViewerThatHasFailedOnALineThatIsStillFull) {
   world.run_for(2s);
 
   EXPECT_EQ(world.open_streams(), 0);
+}
+
+TEST(Handover, AViewerThatFlickersBetweenStuckAndNotCostsAFullEdgeFewRequests) {
+  World world{1, true};
+  join_mesh(world);
+  world.edges[0] = {.refusal = Refusal{Refusal::Reason::kFull, 1s}, .answer_time = 150ms};
+  for (int i = 0; i < 50; ++i) {
+    world.viewer.status.is_stuck = i % 2 == 0;
+    world.run_for(100ms);
+  }
+
+  EXPECT_LE(world.requests.size(), 7);
+}
+
+TEST(Handover, WithAFixedDelayAViewerThatBeginsBehindThePageIsCalledForward) {
+  World world{1, true};
+  world.edges[0].fixed_delay = 3s;
+  world.run_for(2s);
+  world.start_viewer(2900ms);
+  world.run_for(100ms);
+  EXPECT_LT(world.supply().viewers_delay().value().most, world.supply().splicer().delay());
+  world.viewer.delay = 700ms;
+  world.run_for(2s);
+  ASSERT_EQ(world.open_streams(), 0);
+
+  const auto [least, most] = world.supply().viewers_delay().value();
+  EXPECT_NEAR(to_ms(least), to_ms(world.supply().splicer().delay() - 50ms), 50)
+      << "It is to hold the buffer.";
+  EXPECT_EQ(most, least);
+}
+
+World& with_viewer_in_another_rung(World& world) {
+  world.ladder = {{"large", 720, Rate::kbps(400)}, {"small", 360, Rate::kbps(60)}};
+  world.viewer.rung = kTopRung;
+  world.run_for(3s);
+  world.start_viewer(400ms);
+  return world;
+}
+
+TEST(Splicer, LosesNothingWheneverAViewerInAnotherRungFails) {
+  for (Duration lasts = 100ms; lasts < 3s; lasts += 100ms) {
+    World world{1, true};
+    with_viewer_in_another_rung(world).run_for(lasts);
+    world.cut_viewer_off();
+    world.run_for(4s);
+
+    EXPECT_TRUE(world.is_smooth()) << to_ms(lasts) << " ms";
+  }
+}
+
+TEST(Splicer, KeepsToTheStreamsRungBesideAViewerThatIsStuck) {
+  World world{1, true};
+  with_viewer_in_another_rung(world).run_for(900ms);
+  world.viewer.status.is_stuck = true;
+  world.run_for(5s);
+
+  EXPECT_TRUE(world.is_smooth());
+  EXPECT_NE(world.shown.back().rung, kTopRung);
 }
 
 TEST(Splicer, LetsTheMeshFillAGapInTheStreamThoughItIsLate) {

@@ -46,6 +46,18 @@ TEST(Rungs, OnADownlinkThatStaysNarrowTheNextIsTriedEverMoreSeldom) {
   EXPECT_EQ(world.requests.size(), 5);
 }
 
+TEST(Rungs, AViewerJoinsInTheHighestThatItsOwnDownloadHasShownRoomFor) {
+  for (const auto& [kbps, height] : {std::pair{0, 360}, {300, 360}, {600, 480}, {5000, 720}}) {
+    World world{1, true};
+    world.ladder = ladder();
+    world.run_for(1s);
+    world.supply().handle_viewer_loading(world.now);
+    world.supply().handle_viewer_started(world.now, Rate::kbps(kbps));
+
+    EXPECT_EQ(world.supply().viewers_height(), height) << kbps;
+  }
+}
+
 TEST(Rungs, ADownlinkThatStopsForAMomentIsNotTakenForNarrow) {
   World world{1};
   world.ladder = ladder();

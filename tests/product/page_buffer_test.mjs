@@ -38,15 +38,13 @@ async function joinMesh(world, status = {}) {
   await world.run(1500);
 }
 
-for (const [kbps, delayMs] of [[null, 1450], [0, 2000]]) {
-  story(`a page with an upload limit of ${kbps} lets the edge go at once, and settles ${delayMs} ms behind`, async (world) => {
-    await joinMesh(world, { max_upload_kbps: kbps });
-    assert.equal(world.edges.a.streams.size, 0);
-    await world.run(10_000);
-    assertSmooth(world);
-    assert.ok(world.played[0].ageMs > 1250 && Math.abs(world.played.at(-1).ageMs - delayMs) < 30);
-  });
-}
+story("a page lets the edge go at once, and settles 2500 ms behind", async (world) => {
+  await joinMesh(world);
+  assert.equal(world.edges.a.streams.size, 0);
+  await world.run(15_000);
+  assertSmooth(world);
+  assert.ok(world.played[0].ageMs > 1250 && Math.abs(world.played.at(-1).ageMs - 2500) < 30);
+});
 
 story("another edge fills the gap when the viewer has lost its own", async (world) => {
   const status = {};

@@ -10,6 +10,8 @@ import { NARROW_KBPS, Stage, WIDE_KBPS } from "./ladder_stage.mjs";
 
 isolate();
 
+const HANDOVER_S = 6; // LineBudget::kHandover.
+
 // With less delay, the rest of the keyframe interval has begun to play when the downlink falls, and is lost.
 test("in the mesh, a page that is 3 s behind steps down and climbs back, unseen and unheard", { skip: !hasWasm }, () =>
   Show.of(async (show) => {
@@ -18,12 +20,13 @@ test("in the mesh, a page that is 3 s behind steps down and climbs back, unseen 
     const edge = await stage.edge("one");
     const page = await stage.fan(edge);
     await playsFromMesh(page);
+    await until("only the mesh carries the video", async () => (await edge.metric("http_streams")) === 0, HANDOVER_S);
     await showsRung(page, "large");
     await page.selectOption("#language", "fra", { force: true });
     await playsBehind(page, 3.3);
 
     const from = Date.now();
-    await until("only the mesh carries the video", async () => (await edge.metric("http_streams")) === 0);
+    assert.equal(await edge.metric("http_streams"), 0);
     page.home.setDownlink(NARROW_KBPS);
     await showsRung(page, "small", 8);
     page.home.setDownlink(WIDE_KBPS);

@@ -2,6 +2,7 @@
 // This makes their requests, and keeps what they have no use for: URLs, names and media.
 
 import { uptime } from "../time.js";
+import { viewerCode } from "../viewer_code.js";
 import { Connection } from "./connection.js";
 import { Feed } from "./feed.js";
 import { refusalOf, Rules, STATES, VERDICT } from "./rules.js";
@@ -9,7 +10,7 @@ import { verifierFor } from "./verifier.js";
 
 /**
  * @typedef {{name?: string, maxHeight?: number, hidden?: boolean}} Wish As RungWish in src/protocol/mesh/viewer_types.h.
- * @typedef {{state: string, connected?: boolean, playsStreamed?: boolean, edgeIsLost?: boolean, isStuck?: boolean, lineIsFull?: boolean, ceiling?: number, max_upload_kbps?: number | null, unheardMs?: number, neighbors?: number, rungs?: {name: string, height: number}[]}} Status A viewer's, as peer.js has it.
+ * @typedef {{state: string, connected?: boolean, playsStreamed?: boolean, edgeIsLost?: boolean, isStuck?: boolean, lineIsFull?: boolean, ceiling?: number, unheardMs?: number, neighbors?: number, rungs?: {name: string, height: number}[]}} Status A viewer's, as peer.js has it.
  * @typedef {Uint8Array & {id: bigint, keyframe: boolean, rung?: number, audioOnly?: boolean, ageMs: number, sentMs: number}} Labeled
  * @typedef {EventTarget & {openVideo(): ReadableStream<Labeled>, takeWhole(rung: number, whole: Uint8Array): void, setDelay(leastMs: number, mostMs: number): void, status: Status}} Peer
  */
@@ -27,7 +28,7 @@ const matching = (list, pattern) => (Array.isArray(list) ? list.filter((text) =>
 const sitesIn = (list) => matching(list, /^https?:\/\/[\w.:[\]-]+(\/[\w./~%-]*)?$/i).map((url) => url.replace(/\/?$/, "/"));
 
 /** @type {(hasEdges: boolean, wish: Wish) => string} What the rules will ask for first. If they ask otherwise, the request is made again. */
-const firstOptions = (hasEdges, { maxHeight = 0 }) => `rung=auto&max_height=${hasEdges ? "1&age_ms=2250" : maxHeight}`;
+const firstOptions = (hasEdges, { maxHeight = 0 }) => `rung=auto&max_height=${hasEdges ? "1&age_ms=2450" : maxHeight}`;
 
 export class Supply {
   /** What has come by any way, played or not. */
@@ -161,7 +162,7 @@ export class Supply {
     this.#peer = peer;
     this.#rules.tell("handleViewerLoading");
     await new Promise((resolve) => peer.addEventListener("status", resolve, { once: true })); // Its worker has started.
-    this.#rules.tell("handleViewerStarted");
+    this.#rules.tell("handleViewerStarted", viewerCode.takeKbps());
     while (this.#turn === turn && !["broken", "unsupported", "link", "ended"].includes(peer.status.state)) await this.#readMesh(peer, turn);
   }
 
@@ -170,7 +171,7 @@ export class Supply {
     const [rules, names] = [this.#rules, String(mesh.rungs?.map(({ name }) => name))];
     if (this.#peer && mesh.rungs && names !== this.#viewersLadder) rules.tellLadder("handleViewerLadder", mesh.rungs);
     this.#viewersLadder = names;
-    const flags = [mesh.connected, mesh.neighbors, mesh.max_upload_kbps !== 0, mesh.playsStreamed, mesh.isStuck, mesh.lineIsFull, mesh.edgeIsLost];
+    const flags = [mesh.connected, mesh.neighbors, mesh.playsStreamed, mesh.isStuck, mesh.lineIsFull, mesh.edgeIsLost];
     const verdict = rules.tell("steer", 1 + STATES.indexOf(mesh.state), mesh.unheardMs, mesh.ceiling ?? 0, ...flags.map(Boolean));
     if (this.#peer && !this.#is("hasViewer")) [this.#peer, this.#turn] = [null, this.#turn + 1];
     const [leastMs, mostMs] = [false, true].map((most) => rules.ask("viewersDelay", most));

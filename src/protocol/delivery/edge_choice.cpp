@@ -13,6 +13,7 @@ constexpr Duration kDead = 4000ms;
 // For a page that has lost its line. TCP would try again after 3 s, but the answer to so old a request leaves
 // the age of its video in doubt.
 constexpr Duration kUnanswered = 2800ms;
+constexpr Duration kLongestUsualAnswer = 1s;  // A later one has waited for TCP to try again.
 // After the downlink was last seen full, silence is its own. A second stream would only fill it further.
 constexpr Duration kDraining = 1500ms;
 // An edge that has no video may be cut off. The wait doubles, since the event may only have paused.
@@ -22,8 +23,9 @@ constexpr int kMostNoVideoDoublings = 4;
 // The wait before an edge is asked again doubles with each failure, up to a number that depends on the
 // reason.
 constexpr Duration kLeastRetry = 250ms;
-constexpr int kMostSilentFailures = 2;   // No answer may mean that the page's own line is down.
-constexpr int kMostWaitingFailures = 3;  // A server that has no video may have it at any moment.
+constexpr int kMostSilentFailures = 2;  // No answer may mean that the page's own line is down.
+// A server that has no video may have it at any moment, and one that is full may have room.
+constexpr int kMostWaitingFailures = 3;
 constexpr int kMostFailures = 8;
 constexpr Duration kMostRetry = 8s;
 constexpr Duration kUselessRetry = 60s;  // For a site without a stream.
@@ -75,8 +77,10 @@ void EdgeChoice::tend(Instant now) {
 void EdgeChoice::note_line_back(Instant now) {
   const Stream* heard = current();
   if (!is_open() || (heard != nullptr && now - heard->heard < kSuspect)) return;
+  // A younger request may have got through, and its answer be on the way.
+  const Duration overdue = std::max(kNextEdge, answer_time_ * 3 / 2);
   for (Edge& edge : edges_) {
-    if (edge.stream && !edge.stream->is_heard() && now - edge.stream->opened > kNextEdge) hang_up(edge);
+    if (edge.stream && !edge.stream->is_heard() && now - edge.stream->opened > overdue) hang_up(edge);
     if (edge.reason != Reason::kLost) continue;
     edge.failures = 0;
     edge.retry_at = kLongAgo;
@@ -100,6 +104,7 @@ Stream* EdgeChoice::receiver(Instant now, RequestId request) {
 
 void EdgeChoice::note_heard(Instant now, Stream& stream) {
   Edge& edge = edges_[stream.edge];
+  if (!stream.is_heard()) answer_time_ = std::min(now - stream.opened, kLongestUsualAnswer);
   stream.heard = now;
   edge.reason.reset();
   edge.has_served = was_served_ = true;
@@ -188,7 +193,8 @@ void EdgeChoice::note_failure(Instant now, Edge& edge, Refusal refusal) {
 // Returns the mean wait before the next try.
 Duration EdgeChoice::count_failure(Edge& edge, Refusal refusal) const {
   const bool is_silent = was_served_ && refusal.reason == Reason::kLost && !edge.stream->is_heard();
-  const bool waits = refusal.reason == Reason::kWaiting;
+  const bool waits =
+      refusal.reason == Reason::kWaiting || (refusal.reason == Reason::kFull && edge.stream->is_confined);
   const int counted = std::min(edge.failures, is_silent ? kMostSilentFailures
                                               : waits   ? kMostWaitingFailures
                                                         : kMostFailures);

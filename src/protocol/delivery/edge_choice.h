@@ -21,6 +21,7 @@ struct Stream {
   Rung rung = kWholeStream;        // Of that segment.
   bool has_ladder = false;         // So its rung can be changed.
   bool has_slept = false;          // Our clock has leapt, so that `clock` may be wrong by as much.
+  bool is_confined = false;        // The page has no other way.
   std::optional<Refusal> leaving;  // Why the edge is about to close it, once it has said so.
   EdgeClock clock;
   Downlink downlink;
@@ -103,6 +104,7 @@ class EdgeChoice {
   int videoless_ = 0;  // Streams in a row that were given up for that.
   Instant next_tend_ = kNever;
   Instant line_full_ = kLongAgo;
+  Duration answer_time_{};  // Of the last request that was served.
   bool was_served_ = false;
 };
 

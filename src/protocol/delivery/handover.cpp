@@ -27,10 +27,13 @@ void Handover::review(Instant now, const MeshStatus& mesh, const Facts& facts) {
   const bool is_live = mesh.state == MeshStatus::State::kLive;
   const bool fails = mesh.is_cut_off(now) || facts.was_frozen || mesh.is_stuck || now < lossy_until_;
   if (is_live) live_ = now;
+  if (mesh.is_stuck) stuck_ = now;
   if (!is_live || mesh.plays_streamed || fails) down_ = now;
   // After a fault the viewer goes on at once, but has no picture until a keyframe. An edge has the one
-  // before.
-  carries_ = carries_ || (now - down_ > (facts.is_served ? kProven : 0ms) && facts.mesh_suffices);
+  // before. A viewer that was stuck proves itself even while no edge serves, or each flicker would cost the
+  // edges two requests.
+  const bool is_proven = now - down_ > (facts.is_served ? kProven : 0ms) && now - stuck_ > kProven;
+  carries_ = carries_ || (is_proven && facts.mesh_suffices);
   if (fails || now - live_ > patience_) carries_ = false;
   if (!carries_) return;
   has_carried_ = true;

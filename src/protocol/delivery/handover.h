@@ -17,7 +17,6 @@ struct MeshStatus {
   Rung ceiling = kWholeStream;  // The highest rung that it has found the downlink to carry.
   bool connected = false;
   bool has_neighbors = false;
-  bool shares = true;  // It may upload.
   // As viewer/wasm/stream_backing.h and edge_watch.h judge them.
   bool plays_streamed = false;
   bool is_stuck = false;
@@ -26,6 +25,8 @@ struct MeshStatus {
 
   // Neighbors speak several times a second, with or without video.
   [[nodiscard]] bool is_cut_off(Instant now) const { return now - heard > 500ms || edge_is_lost; }
+  // Whether it can be trusted to bring the rest of a keyframe interval.
+  [[nodiscard]] bool is_sound(Instant now) const { return !is_cut_off(now) && !is_stuck && !plays_streamed; }
 };
 
 // Decides whether the mesh carries the video alone, so that the HTTP stream can be closed.
@@ -55,6 +56,7 @@ class Handover {
  private:
   Duration patience_;
   Instant down_;
+  Instant stuck_ = kLongAgo;
   Instant live_ = kLongAgo;
   Instant carried_ = kLongAgo;
   std::array<Instant, 2> breaks_{kLongAgo, kLongAgo};  // The last two, the older first.

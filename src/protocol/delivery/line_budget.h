@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
 #include "base/units.h"
 
@@ -21,10 +22,13 @@ class LineBudget {
   void note_loading(Instant now) { loads_until_ = now + kLongestLoading; }
   void note_loaded(Instant now) { loads_until_ = now + kAfterLoading; }
 
+  void note_carried() { rests_until_ = kLongAgo; }
+
   // Ten times a second. Returns whether the viewer is to go.
   bool review(Instant now, Instant streamed, bool is_overfilled, bool is_short) {
     const bool has_video = now - streamed <= kNoVideo;
-    if (!has_video) rests_until_ = kLongAgo;
+    // Most likely the line itself was down, and is as narrow as before.
+    if (std::exchange(is_dry_, !has_video) && rests(now)) return true;
     if (!has_video || !is_overfilled) sufficed_ = now;
     if (now - sufficed_ <= kLongestOverload || !is_short) return false;
     rests_until_ = now + next_rest_;
@@ -36,10 +40,10 @@ class LineBudget {
   [[nodiscard]] static bool is_short(Duration buffer) { return buffer < kLeastBuffer; }
   [[nodiscard]] Instant loads_until() const { return loads_until_; }
   // Whether the page is to have no viewer for now.
-  [[nodiscard]] bool rests(Instant now) const { return now < rests_until_; }
+  [[nodiscard]] bool rests(Instant now) const { return now < rests_until_ && !is_dry_; }
   // Whether the viewer's files may still wait for a buffer.
   [[nodiscard]] bool is_early(Instant now) const {
-    return now - std::max(began_, rests_until_) < kLongestHeadStart;
+    return !(is_dry_ && now < rests_until_) && now - std::max(began_, rests_until_) < kLongestHeadStart;
   }
 
  private:
@@ -51,7 +55,7 @@ class LineBudget {
   static constexpr Duration kLongestOverload = 1000ms;
   static constexpr Duration kLeastBuffer = 700ms;
   static constexpr Duration kFirstRest = 60s;
-  // From any edge. This ends a rest from the mesh, while the buffer still plays.
+  // From any edge. This interrupts a rest from the mesh, while the buffer still plays.
   static constexpr Duration kNoVideo = 1500ms;
 
   Instant began_;
@@ -59,6 +63,7 @@ class LineBudget {
   Instant loads_until_ = kLongAgo;
   Instant rests_until_ = kLongAgo;
   Duration next_rest_ = kFirstRest;
+  bool is_dry_ = false;
 };
 
 }  // namespace mixcast::delivery

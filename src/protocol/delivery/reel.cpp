@@ -1,5 +1,7 @@
 #include "protocol/delivery/reel.h"
 
+#include <algorithm>
+
 namespace mixcast::delivery {
 
 // Of two copies in one rung the mesh's stays, or else the first. A source's second rung replaces its first.
@@ -38,12 +40,25 @@ void Reel::cut_at_keyframe_after(SegmentId id) {
   while (at != queue_.end()) at = queue_.erase(at);
 }
 
+void Reel::keep_to_longer_rung() {
+  for (auto at = queue_.begin(); at != queue_.end();) {
+    const auto other = std::next(at);
+    const bool is_fork = at->keyframe && other != queue_.end() && other->id == at->id && other->keyframe;
+    at = is_fork && last_in_row(&*other)->id > last_in_row(&*at)->id ? queue_.erase(at) : other;
+  }
+}
+
 const Queued* Reel::cut_point() const {
   const Queued* point = nullptr;
   for (const Queued& each : queue_) {
     if (each.keyframe && !each.from_mesh) point = &each;
   }
   return point;
+}
+
+bool Reel::edge_has_other_rung(SegmentId id, Rung rung) const {
+  return std::ranges::any_of(
+      queue_, [&](const Queued& each) { return each.id == id && !each.from_mesh && each.rung != rung; });
 }
 
 const Queued* Reel::last_in_row(const Queued* played) const {

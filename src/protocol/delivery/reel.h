@@ -26,12 +26,17 @@ class Reel {
   void cut(SegmentId from);
   // Forgets the first keyframe after this number, and all behind it.
   void cut_at_keyframe_after(SegmentId id);
+  // Forgets each keyframe of the mesh's from which it could not play on as far as from an edge's in another
+  // rung.
+  void keep_to_longer_rung();
 
   [[nodiscard]] bool empty() const { return queue_.empty(); }
   [[nodiscard]] const Queued& first() const { return queue_.front(); }
   [[nodiscard]] const Queued& newest() const { return queue_.back(); }
   // The newest keyframe that an edge has brought, if any.
   [[nodiscard]] const Queued* cut_point() const;
+  // Whether an edge has brought this number in any other rung.
+  [[nodiscard]] bool edge_has_other_rung(SegmentId id, Rung rung) const;
   // How far it can play on from `played`, or without that from a keyframe at its head. Null if not at all.
   [[nodiscard]] const Queued* last_in_row(const Queued* played) const;
 

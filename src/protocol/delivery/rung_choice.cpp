@@ -13,6 +13,8 @@ namespace {
 // no byte twice.
 constexpr double kMargin = 1.5;
 constexpr double kMarginToStay = 1.1;
+// A viewer that joins fetches a keyframe beside its lanes, and both come beside the stream.
+constexpr double kMarginToJoin = 2;
 // A reading can be wrong. Unless the buffer has this time to find that out and to ask again, the margin is
 // doubled.
 constexpr Duration kSecondTry = 1000ms;
@@ -79,6 +81,13 @@ std::string RungChoice::options() const {
   add_option(options, "rung", names ? std::string_view{offer->name} : "auto");
   if (!names) add_option(options, "max_height", height);
   return options;
+}
+
+const Offer* RungChoice::beside_stream(Rate bandwidth) const {
+  const Offer* own = offer_of(offers_, wanted());
+  if (own == nullptr) return nullptr;
+  const Rate left{(bandwidth * (1 / kMarginToJoin)).bits_per_second - own->rate.bits_per_second};
+  return offer_of(offers_, highest(kTopRung, wish_.max_height, left));
 }
 
 bool RungChoice::is_audio(Rung rung) const {

@@ -50,6 +50,9 @@ class RungChoice {
   [[nodiscard]] Rung wanted() const;
   // Those of a request for it. Only a rung that is not named lets a busy server send a lower one.
   [[nodiscard]] std::string options() const;
+  // The highest rung that a viewer may join beside the stream, on a downlink of that bandwidth. Null without
+  // a ladder.
+  [[nodiscard]] const Offer* beside_stream(Rate bandwidth) const;
   [[nodiscard]] const Offers& offers() const { return offers_; }
   [[nodiscard]] bool is_audio(Rung rung) const;
 

@@ -73,6 +73,7 @@ void Splicer::advance(Instant now) {
   next_due_ = kNever;
   if (now - std::exchange(advanced_, now) > kFreeze && last_ && keeps_buffer())
     oldest_ = now - kOldestAfterFreeze;
+  if (!mesh_is_sound_) reel_.keep_to_longer_rung();
   while (!reel_.empty()) {
     const Queued& next = reel_.first();
     const bool fits = !last_ || (next.id > last_->id && (next.keyframe || next.rung == rung()));
@@ -140,8 +141,10 @@ void Splicer::hurry(Instant now) {
   const Duration aim = target(now);
   const bool is_late = delay_ > kLate && aim < kLate;
   if (!is_late && (now - began_ >= kHurry || delay_ <= aim + kFarBehind)) return;
-  const Duration needed = delay_ - buffer(now) + kHurryCushion;
-  if (needed < (is_late ? kLadderDelay : aim)) delay_ = std::max(aim, needed);
+  // Behind the mesh's segments, the viewer holds the cushion.
+  const bool is_cushioned = keeps_buffer() && is_late && last_in_row()->from_mesh;
+  const Duration needed = delay_ - buffer(now) + (is_cushioned ? 0ms : kHurryCushion);
+  if (needed < (is_cushioned ? kLate : is_late ? kLadderDelay : aim)) delay_ = std::max(aim, needed);
 }
 
 void Splicer::play(Instant now, Queued segment) {
@@ -156,7 +159,7 @@ void Splicer::play(Instant now, Queued segment) {
 
   // A viewer hurries at first.
   const bool has_met = now - segment.came < kSameMoment && now - mesh_began_ > kHurry;
-  following_ = segment.from_mesh && !keeps_buffer() && (following_ || has_met || !follows_on);
+  following_ = segment.from_mesh && least_delay_ == 0ms && (following_ || has_met || !follows_on);
   // A segment that came late has stopped the picture, and the delay has grown by as much.
   const Duration delay = following_ || !follows_on ? now - segment.paced_from
                                                    : std::max(delay_, segment.came - segment.paced_from);
@@ -183,7 +186,7 @@ Instant Splicer::due_at(Instant now, const Queued& next) {
   // An edge leaves out what has reached it late, and the mesh may yet bring that.
   if (!next.from_mesh && mesh_.id < next.id && !goes_on(next))
     return std::max(due, std::min(last_->paced_from + delay_ + kGapWait, mesh_.came + 2 * kGapWait));
-  const bool leaves_mesh = last_->from_mesh && !next.from_mesh && next.rung != rung();
+  const bool leaves_mesh = last_->from_mesh && !next.from_mesh && next.rung != rung() && mesh_.id < next.id;
   return leaves_mesh ? std::max(due, mesh_.came + kMeshPause) : due;
 }
 
@@ -224,7 +227,7 @@ Duration Splicer::target(Instant now) const {
   const bool is_settled = mesh > fixed_delay_ - kInStep;
   const bool meets_mesh = mesh_flows(now) && is_settled && (mesh < kLate || !keeps_buffer());
   const Duration aim = meets_mesh ? mesh : fixed_delay_ > 0ms ? fixed_delay_ : own;
-  return std::clamp(aim, keeps_buffer() ? least_delay_ : 0ms, kMostDelay);
+  return std::min(std::max(aim, least_delay_), kMostDelay);
 }
 
 }  // namespace mixcast::delivery

@@ -30,6 +30,8 @@ class Splicer {
   void set_fixed_delay(Duration delay) { fixed_delay_ = delay; }
   // 0 in an event without edges.
   void set_least_delay(Duration delay) { least_delay_ = delay; }
+  // Otherwise the mesh's rung is taken only where it reaches as far as an edge's. Before tick().
+  void set_mesh_is_sound(bool is_sound) { mesh_is_sound_ = is_sound; }
   void from_edge(Instant now, Clip clip, EventTime born);
   // `follows` is the number before it, unless the viewer had a break.
   void from_mesh(Instant now, Clip clip, std::optional<SegmentId> follows);
@@ -51,6 +53,7 @@ class Splicer {
 
   [[nodiscard]] Instant next_due() const { return next_due_; }
   [[nodiscard]] Duration delay() const { return delay_; }
+  [[nodiscard]] Duration fixed_delay() const { return fixed_delay_; }
   [[nodiscard]] Rung rung() const { return last_ ? last_->rung : kWholeStream; }
   [[nodiscard]] bool playing(Instant now) const { return !ended_ && now - played_ < kLongestSilence; }
   [[nodiscard]] bool following() const { return following_; }
@@ -62,6 +65,10 @@ class Splicer {
   [[nodiscard]] bool mesh_suffices(Instant now) const;
   // The first segment that is missing, if it could still be played.
   [[nodiscard]] std::optional<Place> wanted(Instant now) const;
+  // Whether an edge has brought that segment, but in a rung that cannot follow.
+  [[nodiscard]] bool has_other_rung_at(Place place) const {
+    return reel_.edge_has_other_rung(place.id, place.rung);
+  }
   // For how long it can play on.
   [[nodiscard]] Duration buffer(Instant now) const;
   // How long it is until the keyframe that cut() would return is played.
@@ -109,6 +116,7 @@ class Splicer {
   Instant advanced_ = kLongAgo;
   Instant oldest_ = kLongAgo;  // Of the births that it may play.
   Instant end_ = kNever;
+  bool mesh_is_sound_ = true;
   bool following_ = true;
   bool ended_ = false;
 };

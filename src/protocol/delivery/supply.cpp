@@ -16,18 +16,19 @@ constexpr Duration kLineDown = 1000ms;  // A longer silence of all hosts is the 
 // For which the doubt of an edge's clock may pass by itself, before a new request measures it again. It
 // doubles.
 constexpr Duration kRemeasure = 500ms;
+constexpr Duration kRefill = 1000ms;  // For a new stream to replace what the last has left in another rung.
 constexpr Duration kChangeRetry = 4000ms;  // A server that has no bandwidth for a climb is not pestered.
 
-// The rest is for events with edges, and journal/page-buffer.md has its reasons. Most pages that share
-// nothing are on phones, whose radio stops for a second now and then.
-constexpr Duration kSharersDelay = 1450ms;
-constexpr Duration kPhonesDelay = 2000ms;
+// The rest is for events with edges, and journal/page-buffer.md has its reasons.
+// A hiccup, an edge's death or a step down each need most of this (journal/deeper-buffer.md).
+constexpr Duration kDelay = 2500ms;
 constexpr Duration kMostViewersDelay = 2700ms;
 // A viewer that joins plays soon, so that the stream can end.
 constexpr Duration kJoiningViewersDelay = 700ms;
+constexpr Duration kViewersLead = 60ms;  // For a segment to pass from its thread to the page's.
 // An older first keyframe gives a buffer at once. After a fault it must be from before the fault's end, which
 // the page learns of late.
-constexpr Duration kStartAge = 2250ms;
+constexpr Duration kStartAge = 2450ms;
 constexpr Duration kResumeAge = 3300ms;
 
 }  // namespace
@@ -46,6 +47,7 @@ Supply::Supply(Instant now, Driver& driver, bool has_edges)
 
 Supply::Verdict Supply::steer(Instant now, const MeshStatus& mesh) {
   mesh_ = mesh;
+  splicer_.set_mesh_is_sound(mesh.is_sound(now));
   splicer_.tick(now);
   if (has_edges_) review_line(now);
   has_played_ = has_played_ || splicer_.playing(now);
@@ -57,6 +59,7 @@ Supply::Verdict Supply::steer(Instant now, const MeshStatus& mesh) {
     edges_.open(now, 2);  // The first edge's death may be what has cut the mesh off.
   if (Stream* stream = edges_.current()) steer_rung(now, *stream);
   review_clock(now);
+  review_stranding(now);
   // Or the audience has this page twice, or not at all.
   if (is_waiting(now) && is_tracked(now) != said_tracked_) edges_.reconnect(now);
   return verdict(now);
@@ -140,6 +143,12 @@ void Supply::handle_viewer_loading(Instant now) {
   budget_.note_loading(now);
 }
 
+void Supply::handle_viewer_started(Instant now, Rate download) {
+  budget_.note_loaded(now);
+  if (const Offer* offer = choice_.beside_stream(download); offer != nullptr && entry_height_ > 0)
+    entry_height_ = std::max(entry_height_, offer->height);
+}
+
 void Supply::handle_played(Instant now, Clip clip, std::optional<SegmentId> follows) {
   if (!follows && handover_.has_carried() && !mesh_.line_is_full) handover_.note_resumed(now);
   splicer_.from_mesh(now, std::move(clip), follows);
@@ -147,8 +156,13 @@ void Supply::handle_played(Instant now, Clip clip, std::optional<SegmentId> foll
 
 std::optional<Supply::DelayBounds> Supply::viewers_delay() const {
   if (!has_edges_) return std::nullopt;
-  return handover_.has_carried() ? DelayBounds{least_delay(), kMostViewersDelay}
-                                 : DelayBounds{0ms, kJoiningViewersDelay};
+  if (!handover_.has_carried()) return DelayBounds{0ms, kJoiningViewersDelay};
+  // It holds the buffer, since only there can it repair a hole or step down. Beside a stream, it must be the
+  // first with each segment, or it could not take over.
+  const Duration least = std::max<Duration>(std::min(splicer_.delay() - kViewersLead, least_delay()), 0ms);
+  const bool is_free = handover_.carries() && splicer_.fixed_delay() == 0ms;
+  return DelayBounds{
+      least, is_free ? std::max(kMostViewersDelay, least) : std::max<Duration>(least, kJoiningViewersDelay)};
 }
 
 bool Supply::has_no_head_start(Instant now) const { return edges_.refused() || now - began_ > kMeshAfter; }
@@ -187,7 +201,8 @@ void Supply::ask(Instant now, Stream& stream) {
   add_position(now, options);
   if (has_edges_) add_option(options, "age_ms", (has_played_ ? kResumeAge : kStartAge) / 1ms);
   if (has_edges_ && has_played_) add_option(options, "resumes", 1);
-  if (reaches_nobody(now)) add_option(options, "confined", 1);
+  stream.is_confined = reaches_nobody(now);
+  if (stream.is_confined) add_option(options, "confined", 1);
   said_tracked_ = is_tracked(now);
   if (said_tracked_) add_option(options, "tracked", 1);
   driver_.open(now, stream.request, stream.edge, options);
@@ -229,6 +244,7 @@ void Supply::review_mesh(Instant now) {
   const bool suffices = handover_.carries() || (!is_strained && splicer_.mesh_suffices(now));
   handover_.review(now, mesh_, {is_served(), splicer_.was_frozen(), suffices});
   if (handover_.carries()) {
+    budget_.note_carried();
     splicer_.leave_to_mesh();
     choice_.cap_at(now, splicer_.rung());  // The viewer may have chosen its rung for the downlink.
   }
@@ -244,6 +260,17 @@ void Supply::review_clock(Instant now) {
   cramped_since_ = is_cramped ? std::min(cramped_since_, now) : kNever;
   if (now - doubt_patience_ < cramped_since_) return;
   doubt_patience_ *= 2;
+  edges_.reconnect(now);
+}
+
+// The page has followed its viewer into another rung than the stream's, and now the viewer fails. The stream
+// has nothing that could go on from there before its next keyframe.
+void Supply::review_stranding(Instant now) {
+  if (!is_served() || mesh_.is_sound(now) || mesh_.line_is_full || now - refilled_ < kRefill) return;
+  const auto next = splicer_.wanted(now);
+  if (!next || next->rung < ceiling() || !splicer_.has_other_rung_at(*next)) return;
+  refilled_ = now;
+  choice_.cap_at(now, next->rung);  // The viewer may hold more keyframes of it.
   edges_.reconnect(now);
 }
 
@@ -288,7 +315,9 @@ Supply::Verdict Supply::verdict(Instant now) const {
   return edges_.refused() && edges_.any_says(Reason::kFull) ? Verdict::kFull : Verdict::kUnconnected;
 }
 
-Duration Supply::least_delay() const { return mesh_.shares ? kSharersDelay : kPhonesDelay; }
+Duration Supply::least_delay() const {
+  return splicer_.fixed_delay() > 0ms ? splicer_.fixed_delay() : kDelay;
+}
 
 bool Supply::reaches_nobody(Instant now) const { return now - mesh_connected_ > kNoMesh; }
 

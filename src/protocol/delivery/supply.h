@@ -58,7 +58,8 @@ class Supply final : private EdgeChoice::Asker {
 
   // The page has begun to load a viewer. It is to leave again if steer() ends has_viewer().
   void handle_viewer_loading(Instant now);
-  void handle_viewer_started(Instant now) { budget_.note_loaded(now); }
+  // Its files came at that rate, so the downlink carries at least as much. Zero if they were there already.
+  void handle_viewer_started(Instant now, Rate download = {});
   // Only the names count.
   void handle_viewer_ladder(Offers offers) { viewers_ladder_ = std::move(offers); }
   // `follows` is the number before it, unless the viewer had a break.
@@ -99,6 +100,7 @@ class Supply final : private EdgeChoice::Asker {
   void review_line(Instant now);
   void review_mesh(Instant now);
   void review_clock(Instant now);
+  void review_stranding(Instant now);
   void steer_rung(Instant now, Stream& stream);
   void change_rung(Instant now, Stream& stream);
   [[nodiscard]] Verdict verdict(Instant now) const;
@@ -121,10 +123,11 @@ class Supply final : private EdgeChoice::Asker {
   Instant mesh_connected_;
   Instant mesh_heard_ = kLongAgo;
   Instant streamed_ = kLongAgo;
+  Instant refilled_ = kLongAgo;
   Instant cramped_since_ = kNever;
   Duration doubt_patience_;
   std::optional<SegmentId> cut_at_;  // The switch point at which it last broke a stream off.
-  int entry_height_ = 0;             // The stream's, when the viewer began. The downlink must carry both.
+  int entry_height_ = 0;             // At least the stream's. The downlink must carry both.
   bool has_edges_;
   bool has_viewer_ = false;
   bool has_played_ = false;

@@ -34,13 +34,15 @@ class EdgeWatch {
   static constexpr Duration kMargin = 200ms;  // For a second ping.
   static constexpr Duration kLongestRoundTrip = 400ms;
   static constexpr Duration kRejoining = 4s;
-  static constexpr Duration kOpeningAStream = 450ms;
+  // Three to the first byte of a stream, and five for TCP to bring what the viewer holds already.
+  static constexpr int kTripsOfOpening = 8;
 
-  // The shard may go on from a second edge, so it waits for as long as its buffer allows.
+  // The shard may go on from a second edge, which gets half of the buffer for that. The other half is the
+  // stream's, and more on a long path.
   static Duration patience(const Viewer& viewer) {
+    const Duration round_trip = std::min(viewer.trackers().last_round_trip(), kLongestRoundTrip);
     const Duration in_hand = viewer.playback().delay() - viewer.store().decode_age() - kDry;
-    return std::max(std::min(viewer.trackers().last_round_trip(), kLongestRoundTrip) + kMargin,
-                    in_hand - kOpeningAStream);
+    return std::max(round_trip + kMargin, in_hand - std::max(in_hand / 2, kTripsOfOpening * round_trip));
   }
 
   Instant suspect_at_ = kNever;

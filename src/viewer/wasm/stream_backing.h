@@ -13,9 +13,10 @@ class StreamBacking {
  public:
   explicit StreamBacking(Viewer& viewer) : viewer_(viewer) {}
 
-  void set_delay(DelayRange delay) { delay_ = delay; }
+  void set_delay(DelayRange delay) { delay_ = {delay.least, delay.most, true}; }
 
   void take(Instant now, Rung rung, ByteView whole) {
+    offered_ = now;
     if (rung != viewer_.channel().rung) return;
     Reader in{whole};
     if (auto body = Body::read(viewer_.channel(), in)) held_.push_back(std::move(*body));
@@ -30,12 +31,16 @@ class StreamBacking {
 
   [[nodiscard]] Backing backing(Instant now) const {
     const bool flows = now - taken_ < kLongestSilence;
-    return {.works = flows, .carries = flows, .delay = delay_};
+    return {.works = flows, .carries = flows, .delay = delay_, .shares_line = shares_line(now)};
   }
 
-  // Whether the mesh has yet to continue what the stream has brought.
+  // Whether the mesh has yet to continue what the stream has brought. After a fault a viewer plays out what
+  // it holds, and may then skip, so only new video shows that it does.
   [[nodiscard]] bool is_played(Instant now) const {
     const HeldSegment* last = last_in_row();
+    const bool plays_out =
+        viewer_.playback().delay() > kFresh && (last == nullptr || now - last->born() > kFresh);
+    if (plays_out && shares_line(now) && !line_is_full()) return true;
     return now - taken_ < viewer_.playback().delay() &&
            (last == nullptr || last->body()->born() <= taken_born_);
   }
@@ -57,15 +62,19 @@ class StreamBacking {
     const HeldSegment* last = last_in_row();
     const Instant hole = last != nullptr ? last->born() : playback.played_at() - playback.delay();
     if (!line_is_full() && &playback.store() == &viewer_.store())
-      return now - hole > kLongestHole && viewer_.exchange().stream_moves(now);
+      return now - hole > std::clamp(playback.delay() - kOpening, kFresh, kLongestHole) &&
+             viewer_.exchange().stream_moves(now);
     // A stream would share the line with a backlog, so fresh video must show that the line has room.
     const HeldSegment* newest = viewer_.store().find(viewer_.store().holdings().newest);
     return newest != nullptr && newest->born() - hole > kLongestHole && now - newest->born() < kLongestHole;
   }
 
  private:
-  // The stream then still has time to bring what is missing.
+  // A hole that is younger may yet be repaired.
+  static constexpr Duration kFresh = tuning::kLiveAge + tuning::kStillLive;
   static constexpr Duration kLongestHole = 2200ms;
+  // For the page to hear of a hole, and for a stream to fill it.
+  static constexpr Duration kOpening = 900ms;
   // Repairs bring the other two.
   static constexpr int kEnoughLanes = wire::kLanes - 2;
   static constexpr Duration kLongestSilence = 1100ms;
@@ -76,8 +85,8 @@ class StreamBacking {
     const auto clock = held_.empty() ? std::nullopt : viewer_.trackers().event_time(now);
     if (!clock) return held_.clear();
     const Playback& playback = viewer_.playback();
-    const Duration due =
-        std::max(playback.playing() ? playback.delay() - tuning::kTwoTries : 0ms, tuning::kLiveAge);
+    const Duration due = std::max(playback.playing() ? playback.delay() - tuning::kTwoTries : 0ms,
+                                  viewer_.neighbors().live_age());
     const bool waits = supplied_lanes() >= kEnoughLanes && !edge_is_lost_;
     for (; !held_.empty() && (!waits || *clock - held_.front().born() >= due); held_.pop_front()) {
       Body& body = held_.front();
@@ -88,6 +97,8 @@ class StreamBacking {
       viewer_.handle_whole(now, std::move(body));
     }
   }
+
+  [[nodiscard]] bool shares_line(Instant now) const { return now - offered_ < kLongestSilence; }
 
   [[nodiscard]] const HeldSegment* last_in_row() const {
     return viewer_.playback().store().last_in_row(viewer_.playback().cursor());
@@ -104,6 +115,7 @@ class StreamBacking {
   std::deque<Body> held_;
   DelayRange delay_;
   bool edge_is_lost_ = false;
+  Instant offered_ = kLongAgo;
   Instant taken_ = kLongAgo;
   EventTime taken_born_;
 };

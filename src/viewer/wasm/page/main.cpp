@@ -91,11 +91,11 @@ TO_PAGE(stop) void stop() { supply->stop(now()); }
 
 TO_PAGE(steer)
 Supply::Verdict steer(MeshStatus::State state, double unheard, Rung ceiling, bool connected,
-                      bool has_neighbors, bool shares, bool plays_streamed, bool is_stuck, bool line_is_full,
+                      bool has_neighbors, bool plays_streamed, bool is_stuck, bool line_is_full,
                       bool edge_is_lost) {
   const Instant at = now();
   return supply->steer(at, {state, unheard < 1e12 ? at - span_of(unheard) : kLongAgo, ceiling, connected,
-                            has_neighbors, shares, plays_streamed, is_stuck, line_is_full, edge_is_lost});
+                            has_neighbors, plays_streamed, is_stuck, line_is_full, edge_is_lost});
 }
 TO_PAGE(handleWakeup) void handle_wakeup() { supply->handle_wakeup(now()); }
 TO_PAGE(nextWakeup) double next_wakeup() { return to_ms(supply->next_wakeup().time_since_epoch()); }
@@ -133,7 +133,9 @@ TO_PAGE(handleChangeRefused) void handle_change_refused(RequestId request) {
 }
 
 TO_PAGE(handleViewerLoading) void handle_viewer_loading() { supply->handle_viewer_loading(now()); }
-TO_PAGE(handleViewerStarted) void handle_viewer_started() { supply->handle_viewer_started(now()); }
+TO_PAGE(handleViewerStarted) void handle_viewer_started(double kbps) {
+  supply->handle_viewer_started(now(), Rate::kbps(bounded(kbps, 1e9)));
+}
 TO_PAGE(handleViewerLadder) void handle_viewer_ladder() { supply->handle_viewer_ladder(std::move(*offers)); }
 // `follows` is negative after a break.
 TO_PAGE(handlePlayed)
