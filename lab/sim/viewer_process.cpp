@@ -97,7 +97,9 @@ class ViewerProcess final : public Process {
   }
 
   void note(const Tick& now, Change change) override {
-    static constexpr std::array kFaults{"paused", "cut_off", "throttled", "narrowed", "recovered"};
+    static constexpr std::array kFaults{"paused",    "cut_off",  "partitioned",
+                                        "throttled", "narrowed", "recovered"};
+    static_assert(kFaults.size() == static_cast<std::size_t>(Change::kRecovered) + 1);
     if (change <= Change::kRecovered)
       MIXCAST_TRACE("lab.fault", {"change", kFaults[static_cast<int>(change)]});
     observe(now, change);
