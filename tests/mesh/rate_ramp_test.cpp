@@ -135,6 +135,17 @@ TEST(RateRamp, FindsItsLineWithinSecondsThoughNothingIsAskedOfIt) {
   EXPECT_NEAR(browser.ramp.rate().to_kbps(), 8'000, 1'600);
 }
 
+TEST(RateRamp, DoublesUntilItMeetsAQueueButOffersNoMoreThanATabCanSend) {
+  Browser cable{.line = Rate::kbps(14'000), .share = 0.02, .pads = true};
+  cable.run_for(2s);
+  EXPECT_GT(cable.ramp.rate(), Rate::kbps(9'000));
+  cable.run_for(3s);
+  EXPECT_NEAR(cable.ramp.rate().to_kbps(), 14'000, 2'800);
+  Browser fibre{.line = Rate::kbps(90'000), .keyframe = 200ms};
+  fibre.run_for(60s);
+  EXPECT_EQ(fibre.ramp.rate(), RateRamp::kMost);
+}
+
 TEST(RateRamp, RecoversFromARateThatIsTooLowToWinReceivers) {
   Browser browser{.line = Rate::kbps(400), .pads = true};
   browser.run_for(10s);

@@ -57,7 +57,7 @@ void RateRamp::note_reading(Instant now, const QueueGauge::Reading& reading, Dur
   const bool judged = proven_ > rate_ * kLeastProof || (busy && standing > kLongQueue);
   if (!queued) {
     const double caution = std::min(to_seconds(now - limited_) / to_seconds(kCaution), 1.0);
-    rate_ = std::max(rate_, bound * (1 + kGain * caution * caution));
+    rate_ = std::max(rate_, std::min(bound * (1 + kGain * caution * caution), kMost));
   } else if (burst && judged && (standing >= kQueue || busy)) {
     keep_to_proven(now, reading);
   }
@@ -93,14 +93,15 @@ std::optional<Rate> RateRamp::delivery_rate(const QueueGauge::Reading& first,
 }
 
 void RateRamp::keep_to_proven(Instant now, [[maybe_unused]] const QueueGauge::Reading& reading) {
-  const Rate before = std::exchange(rate_, std::max(proven_ * kHeadroom, kLeast));
+  const Rate before = std::exchange(rate_, std::clamp(proven_ * kHeadroom, kLeast, kMost));
   limited_ = now;
   if (rate_ < before * 0.95) MIXCAST_TRACE("uplink.cut", {"rate_kbps", rate_}, {"queue_ms", reading.queue});
 }
 
 bool RateRamp::probe_due(Instant now, Rate enough) const {
-  const bool idle = Rate::of(handed_.since(now - kProbe), kProbe) < rate_ * kLeastProof;
-  return idle && rate_ < enough && now - tested_ > kProbeRest && now - limited_ > kCaution * 3 / 4;
+  const bool idle = Rate::of(handed_.since(now - kProbe), kProbe) < rate_ * kBurst;
+  return idle && rate_ < std::min(enough, kMost) && now - tested_ > kProbeRest &&
+         now - limited_ > kCaution * 3 / 4;
 }
 
 void RateRamp::start_probe(Instant now) {
@@ -111,6 +112,8 @@ void RateRamp::start_probe(Instant now) {
     return;
   }
   tested_ = now;
+  // As in TCP's slow start, and only here, where the new rate is tested at once.
+  if (limited_ == kLongAgo) rate_ = std::clamp(proven_ * 2, rate_, kMost);
   padding_ = rate_.bytes_in(kProbe);
 }
 

@@ -22,9 +22,12 @@ namespace mixcast {
 //
 // One late echo while there was little to send lowers nothing: it shows what was asked, not what the line
 // carries. A rate that is too low to win receivers would never be tested, so an idle host pads at that
-// rate for a moment.
+// rate for a moment, and at twice what is proven until it first meets a queue.
 class RateRamp {
  public:
+  // A tab's CPU is borrowed too. Beside its own stream, this much takes it about three quarters of a core.
+  static constexpr Rate kMost = Rate::kbps(20'000);
+
   [[nodiscard]] Rate rate() const { return rate_; }
 
   void note_sent(Instant now, std::size_t bytes);
