@@ -20,22 +20,40 @@ Use use_of(Swarm& swarm) {
           static_cast<int>(std::ranges::count_if(swarm.neighbors().all(), served))};
 }
 
+// A supplier that is also a receiver takes no seat of its own.
+int seats_for_receivers(std::span<const Stake> stakes) {
+  const auto only_supplies = [&](const Neighbor* supplier) {
+    return supplier->supplies() && std::ranges::none_of(stakes, [&](const Stake& stake) {
+             const Neighbor* same = stake.swarm->neighbors().find(supplier->id);
+             return same != nullptr && same->served_lanes != 0;
+           });
+  };
+  int seats = tuning::kReceivers + wire::kLanes;
+  for (const Stake& stake : stakes) {
+    const auto suppliers = std::ranges::count_if(stake.swarm->neighbors().all(), only_supplies);
+    seats -= std::max(static_cast<int>(suppliers), stake.least_suppliers);
+  }
+  return std::max(seats, 1);
+}
+
 }  // namespace
 
-void share_uplink(std::span<const Stake> stakes, int receivers) {
+void share_uplink(std::span<const Stake> stakes) {
+  const int receivers = seats_for_receivers(stakes);
   wire::Few<Use, kMaxRungs> uses;
   Use all;
   for (const Stake& stake : stakes) {
-    uses.push_back(stakes.size() > 1 ? use_of(*stake.swarm) : Use{});
+    uses.push_back(use_of(*stake.swarm));
     all = {all.uplink + uses.back().uplink, all.hosts + uses.back().hosts};
   }
   for (std::size_t i = 0; i < stakes.size(); ++i) {
-    const auto& [swarm, claim, grows] = stakes[i];
+    const auto& [swarm, claim, grows, least_suppliers] = stakes[i];
     const int hosts =
         std::max(receivers - (all.hosts - uses[i].hosts), static_cast<int>(std::lround(receivers * claim)));
     swarm->exchange().set_share(std::max(1 - (all.uplink - uses[i].uplink), claim));
     if (grows)
-      swarm->limit_receivers(hosts, hosts + tuning::kUrgentReceivers - tuning::kReceivers);
+      swarm->limit_receivers(hosts,
+                             std::max(hosts + tuning::kUrgentReceivers - tuning::kReceivers, uses[i].hosts));
     else
       swarm->limit_receivers(0, std::min(hosts + 1, uses[i].hosts));
   }

@@ -43,10 +43,11 @@ bool Auction::admits(const Neighbor& bidder, const wire::StandingOrder& order, H
 
 wire::Bid Auction::price(const Neighbor& bidder, Handicap handicap) const {
   if (normal_room(bidder) > 0) return contested_ && credits_[bidder].ceiling < reserve_ ? reserve_ : 0;
-  if (!to_beat_) return UINT8_MAX;
+  const std::optional<int> to_beat = has_seat(bidder, rooms_.normal) ? to_beat_ : seat_to_beat_;
+  if (!to_beat) return UINT8_MAX;
   const Neighbor* rival = bidder.served_lanes != 0 ? neighbors_.find(lowest_) : nullptr;
   const bool wins_tie = rival != nullptr && !rival->offer.plays && claim_of(bidder) > claim_of(*rival);
-  return std::clamp<int>(handicap.least_bid_for(*to_beat_ - (wins_tie ? 1 : 0)), least_price_, UINT8_MAX);
+  return std::clamp<int>(handicap.least_bid_for(*to_beat - (wins_tie ? 1 : 0)), least_price_, UINT8_MAX);
 }
 
 const Auction::Place* Auction::find(const Neighbor& holder, wire::Lane lane) const {
@@ -85,12 +86,14 @@ void Auction::settle(Instant now) {
   least_price_ = now < reserved_until_ ? reserve_ : 0;
   taken_ = {};
   to_beat_.reset();
-  wire::Few<NeighborId, kViewerSeats> hosts;  // A server's room is never bound by hosts.
+  seat_to_beat_.reset();
+  hosts_.clear();
   for (Place& place : places_) {
     place.rank = static_cast<double>(&place - places_.data()) / static_cast<double>(places_.size());
     if (place.standing == Standing::kEvicted || place.ends()) continue;
 
-    const bool new_host = hosts.size() < hosts.capacity() && std::ranges::count(hosts, place.neighbor) == 0;
+    const bool new_host =
+        hosts_.size() < hosts_.capacity() && std::ranges::count(hosts_, place.neighbor) == 0;
     const Room needed{taken_.places + 1, taken_.hosts + (new_host ? 1 : 0)};
     const auto fits = [&](Room room) {
       return needed.places <= room.places && (!new_host || needed.hosts <= room.hosts);
@@ -111,10 +114,11 @@ void Auction::settle(Instant now) {
       continue;
     }
     taken_ = needed;
-    if (new_host) hosts.push_back(place.neighbor);
+    if (new_host) hosts_.push_back(place.neighbor);
     if (standing != Standing::kGranted) continue;
     to_beat_ = place.score() + (place.choked ? kMarginOfChoked : margin_over(place.order.bid));
     lowest_ = place.neighbor;
+    if (new_host || neighbors_.rung() == kWholeStream) seat_to_beat_ = to_beat_;
   }
   note_contest(now);
 }
@@ -136,9 +140,15 @@ void Auction::end_grace(Instant now) {
   drop_lapsed(now);
 }
 
+// Seats run out before upload only in a ladder, whose low rungs have thin lanes and share the seats. Without
+// one a host is priced like a place: see journal/seats-before-upload.md.
+bool Auction::has_seat(const Neighbor& bidder, Room room) const {
+  if (neighbors_.rung() == kWholeStream) return held_[bidder] != 0 || taken_.hosts < room.hosts;
+  return std::ranges::find(hosts_, bidder.id) - hosts_.begin() < room.hosts;
+}
+
 int Auction::room_for(const Neighbor& bidder, Room room) const {
-  if (held_[bidder] == 0 && taken_.hosts >= room.hosts) return 0;
-  return std::max(room.places - taken_.places, 0);
+  return has_seat(bidder, room) ? std::max(room.places - taken_.places, 0) : 0;
 }
 
 void Auction::drop_lapsed(Instant now) {

@@ -106,6 +106,8 @@ class Auction {
   [[nodiscard]] const Place* find(const Neighbor& holder, wire::Lane lane) const;
 
  private:
+  // Whether the bidder is among the hosts that fit, or would be. An evicted place gives no such right.
+  [[nodiscard]] bool has_seat(const Neighbor& bidder, Room room) const;
   [[nodiscard]] int room_for(const Neighbor& bidder, Room room) const;
   void note_contest(Instant now);
   void drop_lapsed(Instant now);
@@ -121,8 +123,11 @@ class Auction {
   bool contested_ = false;
   Rooms rooms_;
   Room taken_;
-  std::optional<int> to_beat_;  // What displaces the lowest granted place.
-  NeighborId lowest_;           // That place's holder.
+  std::optional<int> to_beat_;       // What displaces the lowest granted place.
+  NeighborId lowest_;                // That place's holder.
+  std::optional<int> seat_to_beat_;  // What displaces the lowest granted host, and so its best place.
+  wire::Few<NeighborId, kViewerSeats>
+      hosts_;  // By their best places. A server's room is never bound by hosts.
   std::vector<Place> places_;
   PerNeighbor<wire::LaneSet> held_;  // An index of the places.
 };
