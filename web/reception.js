@@ -18,6 +18,7 @@ import { viewerCode } from "./viewer_code.js";
  * @property {() => import("./stream/supply.js").Wish} firstWish
  * @property {() => boolean} shares Whether the fan lets the page upload.
  * @property {boolean} [waits] The video is not asked for at once, but with open().
+ * @property {(media: Uint8Array) => void} [onVerified] It gets TS packets as they come by any way, in any order and perhaps twice.
  */
 
 const RETRY_MS = { least: 1000, most: 30_000 }; // After a viewer has broken, as when its files could not be fetched.
@@ -94,6 +95,7 @@ export class Reception {
 
   open() {
     this.supply = new Supply(this.#link, this.linkedSites(), this.#owner.onChange, this.#owner.firstWish());
+    this.supply.onVerified = this.#owner.onVerified;
     this.supply.addEdges(this.#news.edges, this.#knownSites);
     return this.supply;
   }
@@ -159,7 +161,8 @@ export class Reception {
     // The link's `events` logs each segment. Off, since only tests and benchmarks read that. There is no gain to measure,
     // and no journal entry.
     const options = { maxUploadKbps: this.#uploadLimit(), linkSecret: this.#seat?.linkSecret, waitingSince, shard, logEvents: this.#link.options.has("events") };
-    const peer = (this.#peer = new Peer(this.#link, options));
+    const peer = (this.#peer = new Peer(this.#link, { ...options, tellsVerified: Boolean(this.#owner.onVerified) }));
+    peer.addEventListener("verified", (event) => this.#owner.onVerified?.(/** @type {CustomEvent} */ (event).detail));
     Object.assign(window, { peer });
     peer.addEventListener("status", () => this.#peer === peer && this.#noteStatus(peer.status));
     peer.setReportsElsewhere(this.report.isHeard);

@@ -1,18 +1,18 @@
-// [FANS=20] [ONLY=regex] [KBPS=2000] [EDGE=1] tests/product/run build bench/rivals/carried.mjs
+// [FANS=20] [ONLY=regex] [KBPS=2000] [SHARDS=1] tests/product/run build bench/rivals/carried.mjs
 //
 // One site's HLS plays in hls.js in real Chromiums: from its CDN alone, with mixcast-loader, and with p2p-media-loader.
 // Each playlist's players keep the same delay. Prints one JSON line for each, with all that the CDN and the servers sent.
 import { join } from "node:path";
 
 import { launchChromium } from "../../tests/product/browser.mjs";
-import { startEdge } from "../../tests/product/edges.mjs";
+import { credentialFor } from "../../tests/product/edges.mjs";
 import { Show, sleep } from "../../tests/product/harness.mjs";
 import { Internet, isolate } from "../../tests/product/internet.mjs";
 import { buildSite, Fan, PLAYERS } from "../../tests/product/own_player.mjs";
 import { hasPacked, makeLadderClip, pack, startNginx } from "../../tests/product/packager.mjs";
 import { installRivals } from "./systems.mjs";
 
-const { FANS = 20, ONLY = "", KBPS = 2000, EDGE, SECONDS_WATCHED = 60, MIXCAST_BUILD } = process.env;
+const { FANS = 20, ONLY = "", KBPS = 2000, SHARDS = 1, SECONDS_WATCHED = 60, MIXCAST_BUILD } = process.env;
 const MODULES = join(MIXCAST_BUILD, "rivals/node_modules");
 const LINKS = { roundTripMs: 80, loss: 0.002 };
 const DOWNLINK_KBPS = 20_000;
@@ -40,6 +40,14 @@ PLAYERS.cdn = plainPlayer("Hls", {});
 PLAYERS.rival = plainPlayer("p2pml.hlsjs.HlsJsP2PEngine.injectMixin(Hls)", { p2p: { core } }, [join(MODULES, "p2p-media-loader-hlsjs/dist/p2p-media-loader-hlsjs.iife.min.js")]);
 const SYSTEMS = { cdn: "cdn", mixcast: "hls.js", "p2p-media-loader": "rival" };
 
+/** @type {(show: Show, master: string, ip: string) => Promise<void>} A lone origin with room would feed so few viewers itself, so there is an edge. */
+async function carry(show, master, ip) {
+  await show.broadcast("--carry", master, "--upload-kbps", 100_000, "--no-port-mapping");
+  const addresses = ["--listen", `${ip}:7800`, "--web", `${ip}:8080`];
+  show.mixcast("edge", show.link, "--credential", await credentialFor(show, "one"), "--upload-kbps", 100_000, "--shards", SHARDS, ...addresses);
+  show.page = `http://${ip}:8080/${new URL(show.page).hash}`;
+}
+
 /** @type {(show: Show, system: string, playlist: {seconds: number, listed: number, delayS: number}) => Promise<object>} */
 async function measure(show, system, { seconds, listed, delayS }) {
   const internet = new Internet(show, LINKS);
@@ -49,15 +57,14 @@ async function measure(show, system, { seconds, listed, delayS }) {
   await makeLadderClip(show, "show.ts", 12, { options: `-x264-params:v:0 nal-hrd=cbr -b:v:0 ${KBPS}k -maxrate:v:0 ${KBPS}k -bufsize:v:0 ${KBPS}k` });
   pack(show, "-re -stream_loop -1 -i show.ts", { seconds, listed });
   const master = `${(await startNginx(show)).url}live/master.m3u8`;
-  if (system === "mixcast") await show.broadcast("--carry", master, "--upload-kbps", 100_000, "--no-port-mapping");
-  if (system === "mixcast" && EDGE) show.page = (await startEdge(show, "one")).url + new URL(show.page).hash;
+  if (system === "mixcast") await carry(show, master, server.ip);
   show.newHost = () => Internet.OWN_IP;
   const tracker = new Tracker({ udp: false, http: false, ws: true, stats: false });
   tracker.listen(8000, Internet.OWN_IP);
   show.atEnd(() => tracker.close());
   const [site] = await Promise.all([buildSite(show, master, { delayS, reserve: null }), hasPacked(show, listed + 1)]);
 
-  const args = [`--unsafely-treat-insecure-origin-as-secure=${new URL(site).origin},http://${server.ip}:${EDGE ? 8080 : 7700}`, "--disable-features=WebRtcHideLocalIpsWithMdns"];
+  const args = [`--unsafely-treat-insecure-origin-as-secure=${new URL(site).origin},http://${server.ip}:8080`, "--disable-features=WebRtcHideLocalIpsWithMdns"];
   const fans = [];
   while (fans.length < FANS) {
     const home = await internet.home({ nat: "none", uplinkKbps: UPLINKS_KBPS[fans.length % UPLINKS_KBPS.length] });

@@ -27,9 +27,9 @@ class Player {
   }
 
   // The bytes from `start` to `end` come, with the notice.
-  carry(name, text, [start, end] = [0, SIZE], { track = 0, listed = 5, bytes = content(text) } = {}) {
+  carry(name, text, [start, end] = [0, SIZE], { track = 0, listed = 5, bytes = content(text), isEarly = false, hasNotice = true } = {}) {
     const notice = { name, sha256: sha256(content(text)), size: SIZE, track, rung: track, listed };
-    this.source.add({ rung: 0, notices: [notice], parts: end > start ? [{ id: notice.sha256.slice(0, 16), offset: start, bytes: bytes.slice(start, end) }] : [] });
+    this.source.add({ rung: 0, isEarly, notices: hasNotice ? [notice] : [], parts: end > start ? [{ id: notice.sha256.slice(0, 16), offset: start, bytes: bytes.slice(start, end) }] : [] });
   }
 
   // It must get `text`, which the CDN has there.
@@ -130,6 +130,14 @@ test("a request waits only while the mesh is live, the buffer lasts, and more of
   tick();
   assert.deepEqual(await player.waits("/live/past.ts", tick, tick, tick, tick, tick), [true, true, true, true, true, false]);
   assert.deepEqual(await player.waits("/live/next-of-the-past.ts"), [false]);
+});
+
+test("parts may come in any order, also before their notice", async () => {
+  const player = await Player.proven();
+  const early = (span, hasNotice) => () => player.carry("1.ts", "one", span, { isEarly: true, hasNotice });
+  assert.deepEqual(await player.waits("/live/1.ts", early([800, SIZE], false), early([0, 100], true), early([100, 800], false)), [true, true, true, false]);
+  await player.take("/live/1.ts", "one");
+  assert.deepEqual(player.asked, []);
 });
 
 test("a mesh that is of no use is left for ever longer, and one that is paused until it plays", () => {

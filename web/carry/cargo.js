@@ -1,7 +1,7 @@
 // Takes a site's segments out of the blank pictures in which they travel (docs/spec/carrying.md).
 
-import { hex } from "../player/bytes.js";
-import { Demuxer } from "../player/demuxer.js";
+import { hex, join, u16 } from "../player/bytes.js";
+import { PACKET_BYTES, parsePacket } from "../player/demuxer.js";
 
 /**
  * @typedef {import("../loader/shelf.js").Notice} Notice
@@ -9,6 +9,8 @@ import { Demuxer } from "../player/demuxer.js";
  * @typedef {import("../loader/shelf.js").Cargo} Cargo
  */
 
+const FIRST_PMT_PID = 0x1000;
+const VIDEO_PES = "000001e0";
 const CARGO_NAL = 0x18;
 const RECORD = { rung: 1, notice: 2, part: 3 };
 const EVERY_RUNG = 0xff;
@@ -43,14 +45,29 @@ function recordsIn(body) {
   return cargo;
 }
 
+// It needs no tables, and so can begin at any picture.
 export class CargoReader {
-  #demuxer = new Demuxer();
+  /** @type {Uint8Array[]} Of the open PES packet. */
+  #payloads = [];
+  #lacking = 0; // Of its stated length. A long one states none.
 
-  /** @type {(media: Uint8Array) => Generator<Cargo>} From MPEG-TS without a break. */
+  /** @type {(media: Uint8Array) => Generator<Cargo & {picture: string}>} From whole TS packets of one rung, without a break. `picture` names it. */
   *push(media) {
-    for (const frame of this.#demuxer.push(media)) {
-      const body = frame.kind === "picture" && cargoIn(frame.data);
-      if (body) yield recordsIn(body);
+    for (let at = 0; at + PACKET_BYTES <= media.length; at += PACKET_BYTES) {
+      const { pid, starts, payload } = parsePacket(media.subarray(at, at + PACKET_BYTES));
+      if (pid === 0 || pid >= FIRST_PMT_PID) continue;
+      if (starts && this.#lacking === Infinity) yield* this.#finish();
+      if (starts) [this.#payloads, this.#lacking] = [[], hex(payload.subarray(0, 4)) === VIDEO_PES ? 6 + (u16(payload, 4) || Infinity) : 0];
+      if (this.#lacking <= 0) continue;
+      this.#payloads.push(payload);
+      if ((this.#lacking -= payload.length) <= 0) yield* this.#finish();
     }
+  }
+
+  *#finish() {
+    const pes = join(this.#payloads.splice(0));
+    const body = cargoIn(pes.subarray(9 + pes[8]));
+    const cargo = body && recordsIn(body);
+    if (cargo) yield { ...cargo, picture: `${hex(pes.subarray(4, 14))} ${cargo.rung}` };
   }
 }

@@ -11,6 +11,7 @@ import { CargoReader } from "./cargo.js";
 
 const LAST_VIDEO_MS = 6000; // A viewer that joins sooner after the end would get its last seconds again.
 const LONGEST_DROUGHT_MS = 30_000; // While the event is on the air. Then it begins afresh.
+const MOST_PASSED = 512;
 
 const link = parseLink(location.hash);
 const sharing = new Sharing(document.createElement("input"), () => reception?.followSharing());
@@ -21,6 +22,8 @@ let wishes = { isWanted: true, shares: false, rung: null, playback: "joining" };
 /** @type {import("../reception.js").News & {carried?: boolean, on_air?: boolean}} */
 let news = {};
 let status = { state: "joining" };
+/** @type {Set<string>} The latest pictures. */
+const passed = new Set();
 let cargoAt = 0;
 let opensAt = 0;
 
@@ -30,15 +33,25 @@ function wish() {
   return name ? { name } : { maxHeight: 1 };
 }
 
+// Each picture is passed on as soon as it is verified. Its turn to play, seconds later, shows that no more will come before it.
+/** @type {(reader: CargoReader, media: Uint8Array, isEarly: boolean) => void} */
+function passOn(reader, media, isEarly) {
+  for (const { picture, ...cargo } of reader.push(media)) {
+    const isNew = !passed.has(picture);
+    const ends = cargo.parts.map(({ id, offset, bytes }) => ({ id, offset: offset + bytes.length, bytes: new Uint8Array() }));
+    const news = { ...cargo, isEarly, ...(!isNew && { notices: [], parts: ends }) };
+    if (isNew || !isEarly) parent.postMessage({ mixcastCargo: news }, "*", news.parts.map(({ bytes }) => bytes.buffer));
+    if (passed.add(picture).size > MOST_PASSED) passed.delete(passed.values().next().value ?? "");
+    cargoAt = performance.now();
+  }
+}
+
 /** @param {import("../stream/supply.js").Supply} supply */
-async function passOn(supply) {
+async function follow(supply) {
   cargoAt = performance.now();
   while (reception?.supply === supply) {
     const [video, reader] = [supply.openVideo().getReader(), new CargoReader()];
-    for (let media; (media = (await video.read()).value); ) {
-      for (const cargo of reader.push(media)) parent.postMessage({ mixcastCargo: cargo }, "*", cargo.parts.map(({ bytes }) => bytes.buffer));
-      cargoAt = performance.now();
-    }
+    for (let media; (media = (await video.read()).value); ) passOn(reader, media, false);
   }
 }
 
@@ -48,7 +61,7 @@ function steer() {
   const isOn = wishes.isWanted && reception.isInShare && news.carried !== false;
   if (status.state === "ended") [status, opensAt] = [{ state: "joining" }, now + LAST_VIDEO_MS];
   if (!isOn || now < opensAt || (news.on_air && now - cargoAt > LONGEST_DROUGHT_MS)) reception.leave();
-  if (isOn && now >= opensAt && !reception.supply) passOn(reception.open());
+  if (isOn && now >= opensAt && !reception.supply) follow(reception.open());
   status = reception.supply ? reception.steer(reception.supply, status.state === "live", wish()) : { state: "joining" };
   reception.tellReport({ state: reception.supply && status.state !== "refused" ? wishes.playback : "ended", rung: String(Reflect.get(status, "rung") ?? ""), delayMs: 0, byHls: false }, status);
   const state = !reception.isInShare ? "off" : news.carried === false ? "uncarried" : status.state === "refused" ? "refused" : "joining";
@@ -57,8 +70,9 @@ function steer() {
 
 /** @param {typeof news} latest */
 function handleNews(latest) {
+  const onVerified = (/** @type {Uint8Array} */ media) => passOn(new CargoReader(), media, true);
   news = latest;
-  if (link && !reception) reception = new Reception(link, { onChange: steer, firstWish: wish, shares: () => wishes.shares && sharing.isOn, waits: true });
+  if (link && !reception) reception = new Reception(link, { onChange: steer, firstWish: wish, shares: () => wishes.shares && sharing.isOn, waits: true, onVerified });
   reception?.describe(news);
   steer();
 }

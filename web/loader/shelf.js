@@ -13,13 +13,14 @@
  * @property {number | null} rung The one that carries it, or null for all.
  * @property {number} listed How many segments its playlist has, up to this one.
  * @typedef {{id: string, offset: number, bytes: Uint8Array}} Part `id` is the start of the hash.
- * @typedef {{rung: number, notices: Notice[], parts: Part[]}} Cargo One picture's.
+ * @typedef {{rung: number, notices: Notice[], parts: Part[], isEarly?: boolean}} Cargo One picture's. If it `isEarly`, those before it may yet come.
  * @typedef {{start: number, end: number}} Range Without its end.
  * @typedef {{type: string, url: string, range?: Range}} Ask A player's request. Its `type` is "video" or "audio".
  */
 
 const MOST_KEPT = 16; // Of each track.
 const MOST_REMEMBERED = 16;
+const MOST_STRAYS = 100;
 
 /** @param {Ask} ask */
 function addressOf({ type, url, range }) {
@@ -53,9 +54,8 @@ export class Parcel {
   /** @param {Part} part */
   add({ offset, bytes }) {
     const span = { start: offset, end: offset + bytes.length };
-    if (this.isSpent || span.end > this.notice.size) return;
+    if (this.isSpent || bytes.length === 0 || span.end > this.notice.size) return;
     (this.bytes ??= new Uint8Array(this.notice.size)).set(bytes, offset);
-    this.isOver ||= span.end === this.notice.size;
     const touching = this.#spans.filter(({ start, end }) => start <= span.end && end >= span.start);
     const merged = { start: Math.min(span.start, ...touching.map(({ start }) => start)), end: Math.max(span.end, ...touching.map(({ end }) => end)) };
     this.#spans = [...this.#spans.filter((each) => !touching.includes(each)), merged].sort((a, b) => a.start - b.start);
@@ -69,7 +69,10 @@ export class Parcel {
 export class Shelf {
   /** @type {number | null} The rung of the video that the player took last. */
   wantedRung = null;
-  #rung = 0; // The one that comes.
+  /** @type {number[]} Those of the latest pictures. Two come during a change. */
+  #rungs = [];
+  /** @type {Part[]} They have overtaken their notice. */
+  #strays = [];
   /** @type {Parcel[]} The oldest first. */
   #parcels = [];
   /** @type {Map<string, Set<number>>} The tracks for which each place is proven to stand. */
@@ -78,15 +81,11 @@ export class Shelf {
   #had = [];
 
   /** @param {Cargo} cargo */
-  add({ rung, notices, parts }) {
-    this.#rung = rung;
+  add({ rung, notices, parts, isEarly }) {
+    this.#rungs = [...this.#rungs, rung].slice(-MOST_REMEMBERED);
     for (const notice of notices) this.#announce(notice);
-    for (const part of parts) {
-      const parcel = this.#parcels.findLast(({ notice }) => notice.sha256.startsWith(part.id));
-      if (!parcel) continue;
-      parcel.add(part);
-      for (const older of this.#parcels.slice(0, this.#parcels.indexOf(parcel))) older.isOver ||= older.notice.track === parcel.notice.track;
-    }
+    if (notices.length > 0) for (const part of this.#strays.splice(0)) this.#store(part, true);
+    for (const part of parts) this.#store(part, isEarly);
   }
 
   /** After a time without notices, any name may have been used again. */
@@ -104,7 +103,7 @@ export class Shelf {
   awaited(ask) {
     const { place, name } = addressOf(ask);
     const parcel = this.find(ask);
-    if (parcel) return parcel.missing && !parcel.isOver && (parcel.notice.rung ?? this.#rung) === this.#rung ? "parts" : null;
+    if (parcel) return parcel.missing && !parcel.isOver && (parcel.notice.rung === null || this.#rungs.includes(parcel.notice.rung)) ? "parts" : null;
     const tracks = this.#places.get(place);
     // The player may have gone over to another quality in the same folder.
     const named = this.#parcels.filter(({ notice, isSpent }) => !isSpent && notice.name === name);
@@ -120,6 +119,17 @@ export class Shelf {
   noteHad(ask, sha256) {
     this.#had = [{ ...addressOf(ask), sha256, type: ask.type }, ...this.#had].slice(0, MOST_REMEMBERED);
     for (const parcel of this.#parcels) this.#match(parcel, this.#had.slice(0, 1));
+  }
+
+  /** @type {(part: Part, isEarly?: boolean) => void} */
+  #store(part, isEarly) {
+    const at = this.#parcels.findLastIndex(({ notice }) => notice.sha256.startsWith(part.id));
+    if (at < 0) return void (this.#strays = [...this.#strays, part].slice(-MOST_STRAYS));
+    const parcel = this.#parcels[at];
+    parcel.add(part);
+    if (isEarly) return;
+    parcel.isOver ||= part.offset + part.bytes.length === parcel.notice.size;
+    for (const older of this.#parcels.slice(0, at)) older.isOver ||= older.notice.track === parcel.notice.track;
   }
 
   /** @param {Notice} notice */

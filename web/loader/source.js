@@ -13,6 +13,7 @@ const FORGET_AFTER_MS = 3000;
 const NOTICE_MS = 4500; // After the player has seen the segment in its playlist.
 const LOOK_MS = 50;
 const CDN_TIMES = 2; // The reserve has room for a fetch that takes so much longer than the slowest of late.
+const LEAST_EFFORT = 0.3; // A short range still takes a round trip.
 const FADING = 0.9; // Of that one's time, with each fetch.
 
 /** @param {BufferSource} bytes */
@@ -61,7 +62,7 @@ export class Source {
     const askedAt = this.#now();
     for (let awaited; (awaited = this.#shelf.awaited(ask)) && this.isLive && !signal?.aborted; await this.#nextLook()) {
       const isOverdue = awaited === "notice" && this.#now() - askedAt > NOTICE_MS;
-      if (!isOverdue && this.#spareMs() > CDN_TIMES * this.#cdnMs) continue;
+      if (!isOverdue && this.#spareMs() > CDN_TIMES * this.#cdnMs * this.#effortFor(ask)) continue;
       if (awaited === "notice") this.#shelf.doubt(ask);
       return;
     }
@@ -104,6 +105,12 @@ export class Source {
     this.#cdnMs = Math.max(this.#now() - began, FADING * this.#cdnMs);
     this.stats.cdnBytes += bytes.byteLength;
     return bytes;
+  }
+
+  /** @param {Ask} ask The share of a whole segment's time that the CDN would take for the rest of it. */
+  #effortFor(ask) {
+    const { missing, notice } = this.#shelf.find(ask) ?? {};
+    return missing && notice && this.#takesRanges ? Math.max(LEAST_EFFORT, (missing.end - missing.start) / notice.size) : 1;
   }
 
   #forgetIfSilent() {

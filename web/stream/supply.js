@@ -37,6 +37,8 @@ export class Supply {
   counters = { playedBytes: 0, streamBytes: 0 };
   /** The URL of the server that last gave a stream. */
   site = "";
+  /** @type {((media: Uint8Array) => void) | undefined} It gets the HTTP stream's segments as they come, before they are due. */
+  onVerified;
   #link;
   #rules = new Rules();
   /** @type {Promise<void> | undefined} Until the rules run. */
@@ -271,6 +273,7 @@ export class Supply {
       },
       onSegment: (segment) => {
         this.counters.streamBytes += segment.media.length;
+        this.onVerified?.(segment.media);
         rules.tellClip("handleSegment", { ...segment, audioOnly: this.#nameOf(segment.rung) === AUDIO_RUNG }, request, segment.bornMs, segment.isEnd);
       },
       onSigned: (rung, whole, keyframe) => {

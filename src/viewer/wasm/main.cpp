@@ -8,6 +8,7 @@
 #include "viewer/player/showing.h"
 #include "viewer/wasm/edge_watch.h"
 #include "viewer/wasm/stream_backing.h"
+#include "viewer/wasm/verified_media.h"
 
 #define FROM_WORKER(name) extern "C" __attribute__((import_module("worker"), import_name(#name)))
 #define TO_WORKER(name) extern "C" __attribute__((export_name(#name)))
@@ -20,6 +21,7 @@ FROM_WORKER(send) void worker_send(int connection, const std::uint8_t* message, 
 FROM_WORKER(close) void worker_close(int connection);
 FROM_WORKER(buffered) std::size_t worker_buffered(int connection);
 FROM_WORKER(fetch) void worker_fetch(int request, const char* path, std::size_t size);
+FROM_WORKER(verified) void worker_verified(const std::uint8_t* media, std::size_t size);
 FROM_WORKER(video) void worker_video(int stream, const std::uint8_t* media, std::size_t size);
 FROM_WORKER(videoEnd) void worker_video_end(int stream);
 FROM_WORKER(status)
@@ -220,6 +222,11 @@ std::optional<Peer> peer;
 
 std::string_view input_text(std::size_t size) { return {reinterpret_cast<const char*>(input.data()), size}; }
 
+void tell_verified(Instant now, const HeldSegment& segment) {
+  const Bytes media = segment.body() ? verified_media(now, *segment.body()) : Bytes{};
+  if (!media.empty()) worker_verified(media.data(), media.size());
+}
+
 // A negative limit is none.
 std::optional<Rate> limit_of(int kbps) { return kbps < 0 ? std::nullopt : std::optional{Rate::kbps(kbps)}; }
 
@@ -235,11 +242,12 @@ TO_WORKER(addTracker) bool add_tracker(std::size_t size) {
 // The input is the channel id, a seed, the link key's secret and any ticket.
 TO_WORKER(start)
 void start(std::size_t size, int max_upload_kbps, bool has_net, bool logs_events, double waited_ms,
-           bool reports_elsewhere) {
+           bool reports_elsewhere, bool tells_verified) {
   ViewerConfig config{.trackers = trackers};
   config.most_delay = Showing::kMostDelay;
   config.startup = from_ms(waited_ms);
   config.reports_elsewhere = reports_elsewhere;
+  if (tells_verified) config.on_verified = tell_verified;
   config.transport = &kDataChannels;
   config.max_upload = limit_of(max_upload_kbps);
   Seed seed{};
