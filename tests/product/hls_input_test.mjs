@@ -5,19 +5,13 @@ import { test } from "node:test";
 
 import { startViewer } from "./edges.mjs";
 import { Show, until } from "./harness.mjs";
-import { hasPacked, makeLadderClip, pack, startNginx, underAes } from "./packager.mjs";
+import { framesOf, hasPacked, makeLadderClip, pack, startNginx, underAes } from "./packager.mjs";
 import { Pair, succeeds } from "./pair.mjs";
 import { assertDurable, recordEvents } from "./promises.mjs";
 import { serve } from "./sites.mjs";
 
 const story = (name, tell) => test(name, () => Show.of(tell));
 const countOf = (text, pattern) => text.match(pattern)?.length ?? 0;
-
-// The checksums of one track's decoded frames.
-async function framesOf(show, file, track) {
-  const decoder = show.ffmpeg(`-threads 1 -i ${file} -map 0:${track} -fps_mode passthrough -f framemd5 -`);
-  return [...(await succeeds(decoder)).matchAll(/ (\w{32})/g)].map(([, sum]) => sum);
-}
 
 const PACKINGS = {
   "MPEG-TS under AES-128": (show) => ({ options: underAes(show) }),

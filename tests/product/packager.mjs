@@ -4,6 +4,7 @@ import { existsSync, mkdirSync, mkdtempSync, readFileSync, writeFileSync } from 
 import { join } from "node:path";
 
 import { until } from "./harness.mjs";
+import { succeeds } from "./pair.mjs";
 
 export const sha256 = (bytes) => createHash("sha256").update(bytes).digest("hex");
 
@@ -62,4 +63,10 @@ export async function simpleHls(show) {
   const packager = pack(show, "-re -stream_loop -1 -i own.mp4", { seconds: 1, listed: 5 });
   const [cdn] = await Promise.all([startNginx(show), hasPacked(show, 4)]);
   return { url: `${cdn.url}live/master.m3u8`, packager };
+}
+
+// The checksums of one track's decoded frames.
+export async function framesOf(show, file, track) {
+  const decoder = show.ffmpeg(`-threads 1 -i ${file} -map 0:${track} -fps_mode passthrough -f framemd5 -`);
+  return [...(await succeeds(decoder)).matchAll(/ (\w{32})/g)].map(([, sum]) => sum);
 }

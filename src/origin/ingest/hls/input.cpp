@@ -30,14 +30,19 @@ Lineup await_lineup(http::Downloader& downloader, const Site& site) {
   }
 }
 
+std::optional<Download> await_download(Follower& follower, const Muxer& muxer, bool is_publishing) {
+  const Instant until = std::min(is_publishing ? muxer.next_wakeup() : kNever, host_now() + kLongestSleep);
+  if (!muxer.is_full()) return follower.await(until);
+  std::this_thread::sleep_for(until - host_now());
+  return std::nullopt;
+}
+
 // Until the master playlist has other tracks, and all that had come is out.
 Result<> publish(Follower& follower, Muxer& muxer, const std::string& who, Stage& stage) {
   std::unique_ptr<Stage::Turn> turn;
   Instant given_up_at = kLongAgo;
   while (!follower.is_outdated() || !muxer.is_empty()) {
-    const Instant until = std::min(turn ? muxer.next_wakeup() : kNever, host_now() + kLongestSleep);
-    if (muxer.is_full()) std::this_thread::sleep_for(until - host_now());
-    auto download = muxer.is_full() ? std::nullopt : follower.await(until);
+    auto download = await_download(follower, muxer, turn != nullptr);
     if (download) {
       given_up_at = host_now() + 3 * download->target + kYieldAfterSilence;
       if (auto added = muxer.add(host_now(), std::move(*download)); !added) return added;
