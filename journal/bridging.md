@@ -1,6 +1,6 @@
 # Bridging a late lane
 
-**None of this is in the product.** Bridging makes recoding beat plain trees under churn and under loss, but each of its two forms fails one saved check.
+**The product bridges only in a shard with a deep buffer**: see [the end](#in-a-shard). Elsewhere, bridging makes recoding beat plain trees under churn and under loss, but each of its two forms fails one saved check.
 The code, its tests and its specification were on a branch, `bridging-trials`, where 2d2ba5a9 bridged and 005badb4 added a rule for neighbor slots. **That branch and its commits are lost**, and this page is all that remains of them.
 
 All figures are simulated, times are in ms, and ± is a standard error. *Churn* is 70 s in which as many viewers crash and join each minute as watch.
@@ -69,7 +69,7 @@ Each was added to form A by itself, on seeds 21 to 23. Cells are churn; loss.
 
 Dropping the spares saves 2 to 3.5 points of overhead, but under churn it gives back all that bridging gains at the p99. Both tighter aims cost clean stretches. The branch has none of the three.
 
-## Why it is not in the product
+## Why meshes without a deep buffer do not bridge
 
 **Bridging alone** passed `make simulate-saved simulate-known` and all the mesh's virtual-time tests but one.
 In `Pests.FalseDeadlinesDoNotSlowTheMesh`, decode p99 was 888 against a limit of 604.
@@ -90,3 +90,17 @@ A *hog* is a host that keeps asking for many repairs. These rules refuse a hog t
 Whether the rule or chance causes that is unknown. The next step is to run that file on many shuffles, with and without each commit.
 
 Neither form was measured on real processes, or for its gain with more than 300 viewers.
+
+## In a shard
+
+A relay that plays 2.5 s behind bridges a lane from 150 ms later than usual, checked every 20 ms. No other wait was tried.
+One shard of the arena's audience, 130 viewers for 70 s, on early forms of the counted places. Cells are without; with.
+
+| Seeds | kbit/s | From servers, % | Repairs, % | Broke promise 3 |
+| --- | --- | --- | --- | --- |
+| 1 | 2,779; 3,133 | 33.4; 30.3 | 3.6; 3.8 | 0; 1 |
+| 2 and 3 | 3,063; 3,279 | 30.0; 28.4 | 5.5; 4.6 | 1; 3 |
+| 4 and 5 | 3,096; 3,284 | 30.1; 28.7 | 5.1; 4.4 | 1; 1 |
+
+The likely reason for the bitrate is that fewer viewers report late pieces, so the shard books more. Half a percent of the played bytes arrive as dependent mixes.
+The breaks were single skips of a keyframe interval, as in all variants of those runs. Five runs cannot tell whether bridging adds to them.

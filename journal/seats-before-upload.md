@@ -20,11 +20,13 @@ Orders a viewer and minute, on one seed. Each row adds to the one before.
 | Receivers get the seats that suppliers really leave, and are crowded and not evicted when those become fewer | 7 | 50 |
 
 On two other seeds, all of them together took orders from 140 to 52, repairs from 7.2 to 5.5%, bad minutes from 3.5 to 1.4%, and broken promises from 7 to 1. The bitrate stayed, since the shard sets it.
-A viewer of 720p now has 2.7 parents instead of 3.4.
+A viewer of 720p had 2.7 parents instead of 3.4. Since joiners enter in 720p it has 3.7 (4.0 without the two preferences), because a joiner has no slack yet and takes the soonest offers.
 
 | Also tried | |
 | --- | --- |
 | A hard limit of two parents at 720p and four at 1080p | 2.5 parents, 44 orders. Too little for another rule |
+| The preferences for joiners too | 37 to 42 orders instead of 47, and no gain in bitrate or bad minutes |
+| Uplinks of under a stream give nothing | 42 orders instead of 47, and 3,090 kbit/s instead of 3,280 |
 | Moving a lane in order to free a seat | 11 more moves a minute at 1080p, and no fewer evictions |
 | Two more receivers for each rung, whatever the seats | As good as counting them, but it leaves none for repairs |
 | The new price of a seat without a ladder too | Seats are seldom short there, and no gain was seen. One saved scenario (1 of 8 shuffles, against none) and one story each lost a viewer, so it is left out |

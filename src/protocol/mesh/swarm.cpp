@@ -15,6 +15,8 @@ constexpr Duration kClockSlack = 500ms;
 constexpr Duration kRegrowth = 3s;
 // Of a birth that is worked out from a neighbor's advert.
 constexpr Duration kBirthDoubt = 200ms;
+// Beyond a lane's usual age. By then a lost packet would have been replaced.
+constexpr Duration kBridgeAfter = 150ms;
 constexpr Duration kBan = 24h;
 // Silence, unlike poison, can have an honest cause.
 constexpr Duration kShun = 2min;
@@ -184,10 +186,26 @@ void Swarm::tick(Instant now) {
   const Situation situation = this->situation(now);
   only_relays_ = situation.only_relays;
   lanes_.tick(now, situation);
+  if (neighbors_.slack() > 0ms && !situation.wary) bridge_late_lanes(now);
   if (situation.playing && neighbors_.full()) lanes_.make_room(now, fetcher_.arrears(now, situation));
   schedule(now, situation);
   scout_.tick(now, situation);
   succession_.tick(now);
+}
+
+// A late lane would be late for all below us too, and each of them would repair it.
+void Swarm::bridge_late_lanes(Instant now) {
+  const wire::LaneSet relayed = relayed_lanes();
+  if (relayed == 0) return;
+  for (const auto& [id, segment] :
+       store_.from(store_.holdings().newest - store_.segments_in(tuning::kLiveAge))) {
+    if (segment->body()) continue;
+    for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
+      const bool late = now - segment->born() > lanes_[lane].usual_age() + kBridgeAfter;
+      if (late && wire::contains(relayed, lane)) segment->bridge(lane);
+    }
+    exchange_.release(now, *segment);
+  }
 }
 
 void Swarm::hand_over(Instant now) {

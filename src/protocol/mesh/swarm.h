@@ -97,6 +97,7 @@ class Swarm {
   void add_orders(Instant now, NeighborId to, wire::Status& status) const;
   void ban(Instant now, PeerId culprit);
   void shun_liars(Instant now);
+  void bridge_late_lanes(Instant now);
   void hand_over(Instant now);
   void schedule(Instant now, const Situation& situation);
 

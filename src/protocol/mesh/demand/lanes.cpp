@@ -23,6 +23,15 @@ constexpr Duration kPause = 600ms;
 constexpr Duration kFurthestStart = 2s;
 constexpr int kFewPaused = 2;  // For a hole that one pause will fill.
 
+// A window is half closed after each loss, and should then still carry its lanes.
+int lanes_in_window(const Neighbor& supplier, const Store& store) {
+  if (!supplier.windowed) return wire::kLanes;
+  const Duration round_trip = (supplier.path.least_round_trip() + supplier.path.round_trip()) / 2;
+  const std::int64_t in_flight = lane_rate(store.stream_rate(), store.interval()).bytes_in(round_trip);
+  return std::clamp<std::int64_t>(supplier.traits.window / 2 / std::max<std::int64_t>(in_flight, 1), 1,
+                                  wire::kLanes);
+}
+
 // A server's bytes cost money, so the edge counts as this much later than it is. It is less for a viewer that
 // passes the lane on, since its delay is that of many.
 Duration edge_toll(int receivers) { return std::max<Duration>(450ms - receivers * 25ms, 60ms); }
@@ -161,6 +170,7 @@ Duration Lanes::cost(Instant now, wire::Lane lane) const {
 }
 
 Duration Lanes::sharing_penalty(const Neighbor& neighbor) const {
+  if (neighbors_.slack() > 0ms) return tuning::kSharingPenalty / 2;  // See lanes_in_window().
   return neighbor.sharing_penalty(store_.stream_rate() * (1.0 / wire::kLanes));
 }
 
@@ -241,6 +251,14 @@ std::optional<Duration> Lanes::offered_age(Instant now, const Neighbor& neighbor
   return std::nullopt;
 }
 
+// What an order costs others: a seat, of which strong uplinks run out first, and the place of whoever is
+// displaced. A leaf that has time pays for each with as much as a move must gain. A relay's delay is many's.
+Duration Lanes::disturbance(const Neighbor& neighbor, wire::Lane lane) const {
+  if (bid(lane) >= tuning::kRelayBid || neighbors_.is_edge(neighbor.peer)) return 0ms;
+  const bool displaces = neighbor.offer.lanes[lane].price > 0 && neighbor.offer.urgent_room == 0;
+  return neighbors_.slack() * kCalmPercent / 100 * (int{neighbor.ordered_lanes == 0} + int{displaces});
+}
+
 // Those that this neighbor supplies, and that cannot move now.
 int Lanes::fixed_lanes(const Neighbor& neighbor, const Needs& needs) const {
   int fixed = 0;
@@ -282,16 +300,21 @@ bool Lanes::add_options(Instant now, const Neighbor& neighbor, const Needs& need
     } else if (const auto age = alive ? offered_age(now, neighbor, lane, pressed) : std::nullopt) {
       if (*age + margin(lane) >= to_beat + tuning::kSharingPenalty) continue;
       if (!has_seat_for(now, neighbor, lane, pressed)) continue;
-      snapshot.options.push_back({lane, index, *age + margin(lane) + sharing});
+      const Duration cost = *age + margin(lane) + sharing + disturbance(neighbor, lane);
+      snapshot.options.push_back({lane, index, cost});
       added_room = std::max({added_room, 1,
                              int{pressed || neighbors_.is_edge(neighbor.peer) ? neighbor.offer.urgent_room
                                                                               : neighbor.offer.room}});
-      promising = promising || *age + margin(lane) + sharing < to_beat;
+      promising = promising || cost < to_beat;
     }
   }
   // Its offer knows nothing of the orders that are still on their way.
   const auto unanswered = [&](const Subscription& lane) { return lane.awaits(neighbor.id); };
-  room += std::max<int>(added_room - std::ranges::count_if(lanes_, unanswered), 0);
+  added_room -= static_cast<int>(std::ranges::count_if(lanes_, unanswered));
+  if (neighbors_.slack() > 0ms)
+    added_room =
+        std::min(added_room, lanes_in_window(neighbor, store_) - fixed_lanes(neighbor, needs) - room);
+  room += std::max(added_room, 0);
   return promising && room > 0;
 }
 

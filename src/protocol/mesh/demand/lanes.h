@@ -58,6 +58,7 @@ class Lanes {
   [[nodiscard]] Needs needs(Instant now) const;
   [[nodiscard]] std::optional<Duration> offered_age(Instant now, const Neighbor& neighbor, wire::Lane lane,
                                                     bool pressed) const;
+  [[nodiscard]] Duration disturbance(const Neighbor& neighbor, wire::Lane lane) const;
   [[nodiscard]] int fixed_lanes(const Neighbor& neighbor, const Needs& needs) const;
   [[nodiscard]] bool has_seat_for(Instant now, const Neighbor& neighbor, wire::Lane lane, bool pressed) const;
   bool add_options(Instant now, const Neighbor& neighbor, const Needs& needs,

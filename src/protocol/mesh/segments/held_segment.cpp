@@ -95,7 +95,11 @@ bool HeldSegment::sealed(wire::Lane lane, int index, wire::Coded& packet) const 
 
 int HeldSegment::gate(wire::Lane lane, bool sealed) const {
   if (body_) return quota_[lane];
-  return sealed ? sealed_count_[lane] : arrived_[lane];
+  if (sealed) return sealed_count_[lane];
+  const int rank = blocks() - deficit();
+  if (rank < 2 || !wire::contains(bridged_, lane)) return arrived_[lane];
+  // Rounded so that a lane's only packet leaves at three fifths of the rank.
+  return std::max<int>(arrived_[lane], (5 * quota_[lane] * rank + 2 * blocks()) / (5 * blocks()));
 }
 
 int HeldSegment::arrived_in(unsigned lanes) const {

@@ -50,6 +50,9 @@ class HeldSegment {
   [[nodiscard]] bool is_spare(wire::Lane lane, int index) const {
     return (lane + wire::kLanes - header_.first_lane) % wire::kLanes + index * wire::kLanes >= blocks();
   }
+  // From now on that lane's gate opens with the rank. Each root gets mixes of its own, so what came by the
+  // other lanes is nearly always news to this one's receivers.
+  void bridge(wire::Lane lane) { bridged_ |= wire::only(lane); }
   // Packets that may leave through the lane's gate, and how many of them have been queued.
   [[nodiscard]] int gate(wire::Lane lane, bool sealed) const;
   [[nodiscard]] std::uint8_t& released(wire::Lane lane, bool sealed) {
@@ -109,6 +112,7 @@ class HeldSegment {
   Instant repair_by_ = kLongAgo;
   coding::Shape shape_;
   std::size_t omitted_bytes_;
+  wire::LaneSet bridged_ = 0;
   LaneCounts quota_{};
   LaneCounts arrived_{};
   LaneCounts sealed_count_{};
