@@ -1,7 +1,6 @@
 // How a page takes part in an event: by a server's HTTP stream, by a viewer in the mesh, and with its reports.
 // The watch page (index.js) shows the video that this yields, and carry/index.js hands it to a site's own player.
 
-import { byId } from "./page.js";
 import { canRun, newLinkSecret, Peer } from "./peer.js";
 import { hex } from "./player/bytes.js";
 import { Report } from "./report.js";
@@ -23,6 +22,10 @@ import { viewerCode } from "./viewer_code.js";
 
 const RETRY_MS = { least: 1000, most: 30_000 }; // After a viewer has broken, as when its files could not be fetched.
 const QUICK_RETRIES = 2; // In a row. Then the wait doubles.
+const LONGEST_RACE_MS = 600; // If no edge has answered by then, none is near.
+
+/** @type {{answered: {edge: string}[], won: Promise<unknown>} | undefined} As preconnect.js has begun it. */
+const race = Object(globalThis).edgeRace;
 
 export const ownSite = new URL(".", location.href).href;
 
@@ -83,18 +86,19 @@ export class Reception {
     return this.#lacksMesh || this.#breakage.count > QUICK_RETRIES ? "alone" : this.supply?.isConfined ? "tunneled" : "mesh";
   }
 
-  // The audience spreads over the link's edges. The page's own site comes first if it is one of them, and else after them.
+  // The nearest of the link's edges come first. The page's own site comes first if it is one of them, and else after them.
   // If that site is a tracker's, it is `broadcast`. Its standby is then among the other trackers, with a site like it.
   linkedSites() {
     const { options, trackers } = this.#link;
     const edges = [...shuffled(options.getAll("edge")), ...shuffled(options.getAll("relay"))];
     const first = edges.filter((edge) => edge.replace(/\/?$/, "/") === ownSite);
     const partners = trackers.includes(location.host) ? trackers.map((tracker) => `${location.protocol}//${tracker}/`) : [];
-    return [...first, byId("first-edge")?.getAttribute("href") ?? "", ...edges, ownSite, ...partners].filter(Boolean);
+    return [...first, ...(race?.answered ?? []).map(({ edge }) => edge), ...edges, ownSite, ...partners].filter(Boolean);
   }
 
   open() {
-    this.supply = new Supply(this.#link, this.linkedSites(), this.#owner.onChange, this.#owner.firstWish());
+    const won = race?.answered.length === 0 && Promise.race([race.won, new Promise((resolve) => setTimeout(resolve, LONGEST_RACE_MS))]);
+    this.supply = new Supply(this.#link, won ? won.then(() => this.linkedSites()) : this.linkedSites(), this.#owner.onChange, this.#owner.firstWish());
     this.supply.onVerified = this.#owner.onVerified;
     this.supply.addEdges(this.#news.edges, this.#knownSites);
     return this.supply;

@@ -19,12 +19,10 @@ class HttpsClient final : public web::Client {
   bool turn();
   void add_interest(std::vector<pollfd>& sockets) const;
 
-  // In place of close(), once the response has come: the next request to its server takes the connection.
-  void keep(Request request);
-
   void preconnect(Instant now, const Address& server) override;
   Request get(Instant now, const Address& server, std::string target) override;
   void close(Request request) override;
+  void keep(Request request) override;
   [[nodiscard]] std::optional<Bytes> read(Request request) override;
   [[nodiscard]] bool has_failed(Request request) const override;
 

@@ -63,16 +63,21 @@ export class Supply {
 
   /**
    * @param {{id: string, channel: number[], options: URLSearchParams}} link
-   * @param {string[]} edges
+   * @param {string[] | Promise<string[]>} edges In the order in which they are to be tried.
    * @param {() => void} onChange Asks for a call of steer().
    * @param {Wish} wish
    */
   constructor(link, edges, onChange, wish = {}) {
-    const [beganAt, hasEdges, [first]] = [uptime(), link.options.has("edge"), sitesIn(edges)];
     this.#link = link;
     this.#wish = wish;
-    if (first) this.#early = this.#connect(first, firstOptions(hasEdges, wish));
-    this.#starting = this.#rules.load(this.#driver(onChange), () => {
+    this.#starting = edges instanceof Promise ? edges.then((list) => this.#start(list, onChange, wish)) : this.#start(edges, onChange, wish);
+  }
+
+  /** @type {(edges: string[], onChange: () => void, wish: Wish) => Promise<void>} */
+  #start(edges, onChange, wish) {
+    const [beganAt, hasEdges, [first]] = [uptime(), this.#link.options.has("edge"), sitesIn(edges)];
+    if (first && !this.#isClosed) this.#early = this.#connect(first, firstOptions(hasEdges, wish));
+    return this.#rules.load(this.#driver(onChange), () => {
       this.#starting = undefined;
       if (this.#isClosed) return this.#rules.close();
       this.#rules.ask("create", beganAt, hasEdges);

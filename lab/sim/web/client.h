@@ -15,6 +15,8 @@ class Client {
   virtual void preconnect(Instant now, const Address& server) = 0;
   virtual Request get(Instant now, const Address& server, std::string target) = 0;
   virtual void close(Request request) = 0;
+  // In place of close(), once the response has come: the next request to its server takes the connection.
+  virtual void keep(Request request) = 0;
   // The response's next message. One that has failed ends with a kEnd too.
   [[nodiscard]] virtual std::optional<Bytes> read(Request request) = 0;
   [[nodiscard]] virtual bool has_failed(Request request) const = 0;

@@ -28,6 +28,8 @@ inline constexpr std::size_t kCodeBytes = 560'000;
 // Those two in parts.
 inline constexpr std::string_view kPartPath = "/part-00-viewer.wasm";
 inline constexpr std::size_t kCodeParts = 24;
+// Its answer is only a head.
+inline constexpr std::string_view kRacePath = "/race";
 
 inline Bytes message(Message type, ByteView rest = {}) {
   Bytes bytes(1 + rest.size(), static_cast<std::uint8_t>(type));

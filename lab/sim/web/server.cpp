@@ -110,6 +110,10 @@ void Server::respond(const Key& key, const std::string& target) {
     send(key, message(Message::kChunk), kScriptBytes);
     return send(key, message(Message::kEnd), kRulesBytes);
   }
+  if (target == kRacePath) {
+    send(key, numbered(Message::kHead, 404), kHeadBytes);
+    return send(key, message(Message::kEnd), 1);
+  }
   if (target == kCodePath || target == kPartPath) {
     send(key, numbered(Message::kHead, 200), kHeadBytes);
     return send(key, message(Message::kEnd), target == kPartPath ? kCodeBytes / kCodeParts : kCodeBytes);

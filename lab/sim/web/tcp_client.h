@@ -10,6 +10,7 @@ class TcpClient final : public Client {
   void preconnect(Instant now, const Address& server) override { open(now, server); }
   Request get(Instant now, const Address& server, std::string target) override;
   void close(Request request) override;
+  void keep(Request request) override { connections_.at(request).target.clear(); }
   [[nodiscard]] std::optional<Bytes> read(Request request) override;
   [[nodiscard]] bool has_failed(Request request) const override {
     return connections_.at(request).tcp.closed();
