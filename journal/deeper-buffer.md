@@ -13,6 +13,13 @@ And the mesh's timers were made for a delay of 1 s: whatever was 70 ms late was 
 | A viewer joins in the rung that its own code's download has shown room for | It used to join in the stream's rung, the lowest, and climb |
 | The first picture does not wait for a buffer | Waiting until it was 1.5 s old took the median start from 0.55 to 0.87 s |
 
+## Two faults that the depth brought
+
+- **A climb had to come only within three quarters of the delay**, now 1.9 s. So viewers switched into a rung with a hole just behind its keyframe. That was five of seven stalls in an event without faults. The limit is now 1.15 s at any depth.
+- **Beside the HTTP stream, the viewer's gauge saw only its own part of the line**, 0.3 of 7.6 Mbit/s in one trace, and jumped to the lowest rung. It no longer reads then.
+
+Together, and beside two changes of the uplink's estimate, they took 200 viewers without faults from 2.1 to 0.6% bad minutes (one seed).
+
 ## A crowd at a full edge
 
 The change tipped `FullEdge.LetsNoViewerSkipInACrowd`, and so did three small variants of it, each on one seed of 24. Fifteen streams were admitted within 1.5 s, their backlogs overflowed the uplink, and a far joiner's TCP never caught up.
