@@ -49,7 +49,7 @@ class LineBudget {
  private:
   static constexpr Duration kLongestLoading = 8000ms;
   static constexpr Duration kAfterLoading = 500ms;
-  static constexpr Duration kLongestHeadStart = 8000ms;
+  static constexpr Duration kLongestHeadStart = 5000ms;
   // A downlink that both sources have filled for so long, down to this buffer, keeps to the stream. Each rest
   // from the mesh is twice the last.
   static constexpr Duration kLongestOverload = 1000ms;
