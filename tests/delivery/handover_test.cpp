@@ -191,6 +191,23 @@ TEST(Splicer, LosesNothingWheneverAViewerInAnotherRungFails) {
   }
 }
 
+TEST(Splicer, AwaitsAnEdgeThatItHasAskedThoughTheMeshGoesOnBeyondAGap) {
+  World world{1, true};
+  join_mesh(world);
+  world.run_for(Instant{120s} - world.now);
+  world.edges[0].answer_time = 900ms;
+  world.viewer.delay = 2400ms;
+  world.run_for(2500ms);
+  world.cut_viewer_off();
+  world.viewer.status.is_stuck = true;
+  world.run_for(100ms);
+  world.start_viewer(1400ms);
+  world.run_for(4s);
+
+  EXPECT_EQ(world.breaks, 0);
+  EXPECT_EQ(world.shown.back().id - world.shown.front().id + 1, std::ssize(world.shown));
+}
+
 TEST(Splicer, KeepsToTheStreamsRungBesideAViewerThatIsStuck) {
   World world{1, true};
   with_viewer_in_another_rung(world).run_for(900ms);

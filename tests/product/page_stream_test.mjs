@@ -88,7 +88,7 @@ story("a viewer whose edge is dead asks for the stream, though it hears its neig
   world.supply.addEdges(["https://b"]);
   await world.run(1000);
   world.viewer.playAt(800);
-  await world.run(30_000);
+  await world.run(26_000);
   world.viewer.step = (now) => (step.call(world.viewer, now), (world.viewer.status.edgeIsLost = true));
   await world.run(200);
   assert.deepEqual([world.edges.b.requests.length, Math.round(world.viewer.leastDelayMs)], [1, 2440]);

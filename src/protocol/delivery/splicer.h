@@ -37,6 +37,8 @@ class Splicer {
   void from_mesh(Instant now, Clip clip, std::optional<SegmentId> follows);
   // The signed end goes by its birth, since in a ladder its number is no segment's.
   void note_end(Instant born) { end_ = born; }
+  // An edge has been asked for what is wanted(), so it is awaited like one that flows.
+  void note_request(Instant now) { edge_.came = now; }
   void note_mesh_break() { mesh_.came = kLongAgo; }
   // Our clock has jumped ahead.
   void note_leap(Duration by) { leapt_ += by; }

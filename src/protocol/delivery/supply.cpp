@@ -199,6 +199,7 @@ void Supply::ask(Instant now, Stream& stream) {
   stream.rung_options = choice_.options();
   std::string options = choice_.options();
   add_position(now, options);
+  if (splicer_.wanted(now)) splicer_.note_request(now);
   if (has_edges_) add_option(options, "age_ms", (has_played_ ? kResumeAge : kStartAge) / 1ms);
   if (has_edges_ && has_played_) add_option(options, "resumes", 1);
   stream.is_confined = reaches_nobody(now);
