@@ -77,7 +77,6 @@ std::string news_after(std::size_t bytes, std::size_t room) {
 
 TEST(Spool, ItHasRoomWhileTheMachineHas) {
   constexpr std::size_t kBytes = 320 << 20;
-  if (spool_room() < kBytes) GTEST_SKIP() << "This machine has under 2.5 GB.";
   EXPECT_EQ(news_after(kBytes, spool_room()), "all was taken\n");
 }
 

@@ -50,6 +50,9 @@ class Playlists {
       // A joiner's first second lacks the silence for the time before, and so has other digests.
       EXPECT_TRUE(*bytes_.try_emplace(chunk.name, server.chunk(chunk.name)).first->second ==
                   *server.chunk(chunk.name));
+      if (chunk.sequence > first + 2) {  // A chunk lasts at least 400 ms.
+        EXPECT_EQ(names_.try_emplace(chunk.sequence, chunk.name).first->second, chunk.name);
+      }
       chunk.name.resize(chunk.name.find_first_of("_."));
       EXPECT_EQ(seen_.try_emplace(chunk.sequence, chunk).first->second, chunk);
       length += chunk.seconds;
@@ -62,6 +65,7 @@ class Playlists {
 
  private:
   std::map<std::int64_t, ListedChunk> seen_;
+  std::map<std::int64_t, std::string> names_;
   std::map<std::string, std::shared_ptr<const std::string>> bytes_;  // By name.
   std::map<const Hls*, std::int64_t> first_;
   std::map<const Hls*, ListedChunk> front_;  // As it was listed when it came to the front.
