@@ -59,10 +59,17 @@ struct PathTraits {
   std::int64_t window = 0;
 };
 
+// The directions in which a link's datagrams now go round its window, and are not acknowledged.
+struct Bypass {
+  bool out = false;
+  bool in = false;
+};
+
 // The bytes that a transport has taken for an address, and not yet sent.
 struct HeldBack {
   Address to;
   std::size_t bytes = 0;
+  Bypass bypass;
 };
 
 }  // namespace mixcast

@@ -53,7 +53,8 @@ void put(Writer& out, const Offer& m) {
   }
   out.u8(std::min<int>(m.room, 15) | std::min<int>(m.urgent_room, 15) << 4);
   out.u8(m.repair_room);
-  out.u8(m.cheated << 3 | m.isolated << 4 | m.plays << 5 | m.full << 6 | m.captive << 7);
+  out.u8(m.path_has_room << 1 | m.overflowed << 2 | m.cheated << 3 | m.isolated << 4 | m.plays << 5 |
+         m.full << 6 | m.captive << 7);
   // Zero means that it does not upload, however fast a server is.
   put_steps(out, m.packet_time > 0ms ? std::max(m.packet_time, kPacketTimeStep) : 0ms, kPacketTimeStep);
   out.u16(std::min<std::int64_t>(m.stream_rate.bits_per_second / 1000, UINT16_MAX));
@@ -71,6 +72,8 @@ void get(Reader& in, Offer& m) {
   m.urgent_room = rooms >> 4;
   m.repair_room = in.u8();
   const int flags = in.u8();
+  m.path_has_room = flags >> 1 & 1;
+  m.overflowed = flags >> 2 & 1;
   m.cheated = flags >> 3 & 1;
   m.isolated = flags >> 4 & 1;
   m.plays = flags >> 5 & 1;

@@ -125,11 +125,13 @@ struct Offer {
     [[nodiscard]] bool affordable(Bid bid) const { return bid >= price && price < UINT8_MAX; }
   };
   std::array<LaneOffer, kLanes> lanes;
-  bool captive = false;          // Its NAT lets it reach open hosts only.
-  bool isolated = false;         // And it has found none of those.
-  bool full = false;             // Its downlink is. It wants no backlog that it has not asked for by count.
-  bool cheated = false;          // It has lately met a cheat itself.
-  bool plays = false;            // So its repair orders have deadlines.
+  bool captive = false;     // Its NAT lets it reach open hosts only.
+  bool isolated = false;    // And it has found none of those.
+  bool full = false;        // Its downlink is. It wants no backlog that it has not asked for by count.
+  bool cheated = false;     // It has lately met a cheat itself.
+  bool plays = false;       // So its repair orders have deadlines.
+  bool overflowed = false;  // These two are about what comes to it over this link: see OverflowDetector.
+  bool path_has_room = false;
   std::uint8_t room = 0;         // Free places.
   std::uint8_t urgent_room = 0;  // Free places for urgent orders.
   std::uint8_t repair_room = 0;  // Packets of repair that it could send within kRoomSpan.

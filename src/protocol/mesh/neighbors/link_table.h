@@ -3,6 +3,7 @@
 #include "protocol/mesh/neighbors/known_edges.h"
 #include "protocol/mesh/neighbors/neighbor.h"
 #include "protocol/mesh/neighbors/seats.h"
+#include "protocol/transport/guards.h"
 
 namespace mixcast {
 
@@ -28,6 +29,7 @@ class LinkTable {
   std::vector<HeldBack> held_back;  // As the driver last said.
   Links links;
   Seats seats;
+  Guards guards{static_cast<std::size_t>(links.slots())};
   std::vector<Neighborhood*> rungs;
   std::vector<std::pair<Address, Bytes>> goodbyes;
   std::uint32_t epoch = 0;

@@ -15,8 +15,10 @@ struct Neighbor {
   PathHealth path;
   PathTraits traits;
 
-  bool windowed = false;  // Its path has a window, and we have read it.
-  int held_back = 0;      // The bytes that wait for that.
+  Bypass bypass;
+  bool windowed = false;      // What it sends us passes a window.
+  bool windowed_out = false;  // What we send it does, and we have read that.
+  int held_back = 0;          // The bytes that wait there.
 
   // Its last status to us.
   std::optional<Instant> status_heard;
@@ -41,7 +43,7 @@ struct Neighbor {
   }
   // The packets that it may be offered beyond its lanes.
   [[nodiscard]] int window_room() const {
-    return windowed ? std::max<int>(tuning::kWindowedRoom - held_back / int{kMaxDatagram}, 0) : UINT8_MAX;
+    return windowed_out ? std::max<int>(tuning::kWindowedRoom - held_back / int{kMaxDatagram}, 0) : UINT8_MAX;
   }
   // It has decoded something, and some lane reaches it.
   [[nodiscard]] bool has_stream() const {

@@ -111,7 +111,8 @@ void Neighborhood::note_order(Instant now, const Neighbor& supplier) {
 }
 
 void Neighborhood::note_held_back(const Neighbor& neighbor, int bytes) {
-  own(neighbor).windowed = neighbor.traits.window > 0;
+  own(neighbor).windowed = neighbor.traits.window > 0 && !neighbor.bypass.in;
+  own(neighbor).windowed_out = neighbor.traits.window > 0 && !neighbor.bypass.out;
   own(neighbor).held_back = bytes;
   // A coded packet may be among them.
   if (bytes > 0 && seats_.held_by(ticked_, neighbor.id))
@@ -122,7 +123,9 @@ std::int64_t Neighborhood::read_windows() {
   std::int64_t total = 0;
   for (const Neighbor* neighbor : open_) {
     const auto held = std::ranges::find(table_->held_back, contact(*neighbor).address, &HeldBack::to);
-    note_held_back(*neighbor, held != table_->held_back.end() ? static_cast<int>(held->bytes) : 0);
+    const HeldBack state = held != table_->held_back.end() ? *held : HeldBack{};
+    own(*neighbor).bypass = state.bypass;
+    note_held_back(*neighbor, static_cast<int>(state.bytes));
     total += neighbor->held_back;
   }
   return total;
@@ -267,6 +270,9 @@ void Neighborhood::note_datagram(Instant now, Instant arrived, const LinkMessage
     // A goodbye bears an old stamp. From a neighbor that was paused, it would make our cut look like a
     // hiccup.
     if (!is_goodbye(packet)) table_->note_arrival(now, from, arrival);
+    table_->guards.detector(message.link)
+        .note_arrival(arrived, arrival.queued, std::ranges::any_of(packet.messages, is_bulk),
+                      from.path.missing() > missing);
     table_->note_losses(static_cast<std::int64_t>(from.path.missing() - missing));
   }
 }
@@ -374,6 +380,7 @@ void Neighborhood::open(Instant now, const LinkOpened& link, std::optional<Rung>
     if (each->by_link_[link.link]) each->forget(each->by_link_[link.link]->neighbor);
     each->left_[link.link] = kLongAgo;
   }
+  table_->guards.reset(link.link);
   const NeighborId id{static_cast<std::uint16_t>(link.link), ++table_->epoch};
   wire::Few<Neighborhood*, kMaxRungs + 1> owners;
   for (Neighborhood* each : table_->rungs) {

@@ -78,6 +78,7 @@ class Neighborhood {
   void note_held_back(const Neighbor& neighbor, int bytes);
   // Takes over what the driver has said that it holds back for each neighbor. Returns the sum.
   std::int64_t read_windows();
+  [[nodiscard]] Guards& guards() const { return table_->guards; }
   // Leads, introductions and dials cost us more than they cost whoever asks, so each may ask only so often.
   [[nodiscard]] bool grant_favor(Instant now, const Neighbor& neighbor);
 

@@ -58,7 +58,7 @@ void Audit::assess(Instant now, const Neighbor& neighbor, const Address& address
   if (!verdict && wary(now) && now - record.listed > kAnswerWait) books_.inquire(neighbor, now);
   // A symmetric NAT shows each host another port. So do connections, but no captive has a windowed path.
   const auto elsewhere = [&](std::uint16_t port) { return port != 0 && port != address.port; };
-  credit.captive = !neighbor.windowed && std::ranges::any_of(record.ports, elsewhere);
+  credit.captive = neighbor.traits.window == 0 && std::ranges::any_of(record.ports, elsewhere);
   if (relays_) {
     credit.vouched = verdict ? verdict->lanes & neighbor.served_lanes : 0;
     const Contact host{address, verdict ? neighbor.peer : PeerId{}};

@@ -33,6 +33,21 @@ void limit_repair_takers(Instant now, Neighborhood& neighbors) {
   }
 }
 
+// Whether what comes from most other sites has queued too. Then it is our own downlink. What to take there is
+// for us to choose, and no sender's guard is to.
+bool all_queue(const Neighborhood& neighbors, const Neighbor& but) {
+  constexpr Duration kNoQueue = 12ms;
+  constexpr std::size_t kAsked = 32;
+  const Duration queue = but.path.liveness().queued();
+  if (queue < kNoQueue) return false;
+  int lead = 0;
+  for (const Neighbor* each : std::span{neighbors.all()}.first(std::min(neighbors.all().size(), kAsked))) {
+    if (neighbors.contact(*each).address.ip != neighbors.contact(but).address.ip)
+      lead += each->path.liveness().queued() > std::max(queue / 3, kNoQueue) ? 1 : -1;
+  }
+  return lead > 0;
+}
+
 }  // namespace
 
 Exchange::Exchange(const Crypto& crypto, Neighborhood& neighbors, const Store& store, Policy& policy,
@@ -54,11 +69,12 @@ Exchange::Exchange(const Crypto& crypto, Neighborhood& neighbors, const Store& s
 
 const Neighbor* Exchange::receive(Instant now, const Datagram& datagram, wire::Packet& packet) {
   uplink_.note_behind(now - datagram.arrived);
-  if (const std::size_t ack_bytes = neighbors_.transport().path_to(datagram.from).ack_bytes; ack_bytes > 0) {
+  const Neighbor* from = neighbors_.receive(now, datagram, packet);
+  const std::size_t ack_bytes = neighbors_.transport().path_to(datagram.from).ack_bytes;
+  if (ack_bytes > 0 && (from == nullptr || !from->bypass.in)) {
     uplink_.note_overhead(now, ack_bytes);
     control_.note_sent(ack_bytes);
   }
-  const Neighbor* from = neighbors_.receive(now, datagram, packet);
   if (from == nullptr || !passes_.admit(now, *from, packet)) return nullptr;
   for (const wire::Message& message : packet.messages) {
     if (std::holds_alternative<wire::Goodbye>(message)) {
@@ -75,6 +91,7 @@ void Exchange::tick(Instant now) {
   passes_.tick(now);
   if (config_.known_uplink) limit_repair_takers(now, neighbors_);
   if (measures_) uplink_.set_stream_rate(store_.stream_rate());
+  uplink_.set_guarded(neighbors_.guards().uplink_limit());
   uplink_.set_lag(neighbors_.clock().lag().worst() * 5 / 4);
   const Rate control = control_.rate(now, uplink_.capacity());
   hushed_ = uplink_.capacity() > Rate{} &&
@@ -195,6 +212,13 @@ void Exchange::handle_status(Instant now, Instant arrived, const Neighbor& from,
     uplink_.estimator().handle_feedback(
         now, {from.id, *status.echo, sent, neighbors_.next_counter(from), status.offer.full},
         neighbors_.size(), from.served_lanes != 0);
+    const Guard::Report report{
+        .overflowed = status.offer.overflowed,
+        .has_room = status.offer.path_has_room,
+        .round_trip = from.path.round_trip(),
+        .queue = from.path.round_trip() - from.path.least_round_trip() - from.path.liveness().queued()};
+    neighbors_.guards().note_report(now, from.id.link, status.echo->lost, report,
+                                    from.bypass.out && !status.offer.full);
   }
   for (const wire::StandingOrder& order : supplier_.handle_orders(
            now, from, audit_.credits()[from].believed(status.orders, supplier_.lanes_of(from))))
@@ -306,7 +330,8 @@ std::optional<Transmit> Exchange::send_push(Instant now, const Push& push, ByteS
   Transmit transmit = neighbors_.finish_bulk(now, *to, buffer, out);
   transmit.omitted = segment->omitted_bytes();
   transmit.coded = true;
-  if (to->windowed)
+  neighbors_.guards().note_sent(now, to->id.link, transmit.size + transmit.omitted + to->traits.header_bytes);
+  if (to->windowed_out)
     neighbors_.note_held_back(*to, to->held_back + static_cast<int>(transmit.size + transmit.omitted));
   charge(now, *to, transmit);
   return transmit;
@@ -333,6 +358,12 @@ std::optional<wire::Status> Exchange::write_status(Instant now, const Neighbor& 
   status.holdings = store_.holdings();
   supplier_.describe(now, to, status);
   if (audit_.allows_extras(now, to)) pusher_.describe(now, to, status.offer);
+  if (status.echo) {
+    const OverflowDetector& detector = neighbors_.guards().detector(to.id.link);
+    const bool is_our_own = all_queue(neighbors_, to);
+    status.offer.overflowed = detector.overflowed() && !is_our_own;
+    status.offer.path_has_room = detector.has_room() || is_our_own;
+  }
   status.offer.cheated = audit_.cheated(now);
   if (config_.add_orders) config_.add_orders(now, to.id, status);
   const bool withheld = config_.conduct != nullptr && !config_.conduct->amend(now, to.peer, status);

@@ -46,6 +46,9 @@ class Supplier {
   [[nodiscard]] Handicap handicap(const Neighbor& bidder, wire::Lane lane) const {
     return policy_.handicap(bidder, credits_[bidder], lane, feeds_[lane]);
   }
+  // How many more lanes the guard of its link allows. Negative if it has too many.
+  [[nodiscard]] int path_room(const Neighbor& neighbor) const;
+  void clear_path(Instant now, const Neighbor& neighbor);
   [[nodiscard]] bool can_supply(const Neighbor& neighbor, wire::Lane lane) const;
   [[nodiscard]] wire::Offer offer(Instant now, const Neighbor& to) const;
 

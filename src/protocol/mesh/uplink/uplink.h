@@ -16,9 +16,13 @@ class Uplink {
   Uplink& operator=(const Uplink&) = delete;
   // Only for a viewer.
   void set_cap(std::optional<Rate> cap) { state_.cap = cap.value_or(UplinkState::kMost); }
+  // While others need the line: see Guards.
+  void set_guarded(std::optional<Rate> limit) { guarded_ = limit; }
 
   // What the host can deliver, by its line and by its CPU. Zero until it has been measured.
-  [[nodiscard]] Rate capacity() const { return estimator_->capacity(); }
+  [[nodiscard]] Rate capacity() const {
+    return guarded_ ? std::min(estimator_->capacity(), *guarded_) : estimator_->capacity();
+  }
   [[nodiscard]] Rate line() const { return estimator_->line(); }
   [[nodiscard]] bool unmeasured() const { return capacity() == Rate{} && state_.cap > Rate{}; }
   // It may upload nothing, which is how a fan says that bytes cost money.
@@ -54,6 +58,7 @@ class Uplink {
 
   UplinkState state_;
   std::unique_ptr<Estimator> estimator_;
+  std::optional<Rate> guarded_;
 };
 
 }  // namespace mixcast

@@ -1,0 +1,121 @@
+#include <gtest/gtest.h>
+
+#include "tests/transport/bottleneck.h"
+
+namespace mixcast {
+namespace {
+
+// After an upload has had a few seconds to settle beside the stream.
+Bottleneck::Shares beside_upload(const Bottleneck::Setup& setup) {
+  Bottleneck path{setup};
+  path.run_for(10s);
+  path.set_upload(true);
+  path.run_for(6s);
+  return path.run_for(30s);
+}
+
+// The buffer in ms, and over how many links the stream goes.
+class SharedBottleneck : public testing::TestWithParam<std::tuple<int, int>> {
+ protected:
+  Bottleneck::Setup setup_{
+      .buffer = std::get<0>(GetParam()) * 1ms, .links = std::get<1>(GetParam()), .jitter = 1ms};
+};
+
+TEST_P(SharedBottleneck, TcpKeepsHalfOnlyWithTheGuard) {
+  for (setup_.seed = 1; setup_.seed <= 5; ++setup_.seed) {
+    const Bottleneck::Shares shares = beside_upload(setup_);
+    EXPECT_GT(shares.tcp_of_line, 0.5) << setup_.seed;
+    EXPECT_GT(shares.stream_passed, 0.1) << setup_.seed;
+  }
+  setup_.guarded = false;
+  EXPECT_LT(beside_upload(setup_).tcp_of_line, 0.35);
+}
+
+TEST_P(SharedBottleneck, TheStreamHasItsRateBackSoonAfterTheUpload) {
+  Bottleneck path{setup_};
+  path.set_upload(true);
+  path.run_for(30s);
+  path.set_upload(false);
+  path.run_for(30s);
+
+  EXPECT_GT(path.run_for(10s).stream_passed, 0.97);
+}
+
+TEST_P(SharedBottleneck, AStreamAloneKeepsItsRateThoughItsKeyframesOverflow) {
+  setup_.stream = setup_.line * 0.7;
+  EXPECT_GT(Bottleneck{setup_}.run_for(120s).stream_passed, 0.99);
+}
+
+INSTANTIATE_TEST_SUITE_P(Guard, SharedBottleneck,
+                         testing::Combine(testing::Values(25, 200), testing::Values(1, 6)));
+
+TEST(Guard, AStreamThatIsFasterThanThePathLeavesTcpItsHalf) {
+  for (const Duration buffer : {25ms, 100ms, 200ms})
+    EXPECT_GT(
+        beside_upload({.line = Rate::kbps(1500), .buffer = buffer, .stream = Rate::kbps(2200)}).tcp_of_line,
+        0.5);
+}
+
+TEST(Guard, ASmallPartOfABusyLineIsLeftAlone) {
+  for (const Duration buffer : {25ms, 200ms})
+    EXPECT_GT(beside_upload({.line = Rate::kbps(20'000), .buffer = buffer, .stream = Rate::kbps(3000)})
+                  .stream_passed,
+              0.99);
+}
+
+TEST(Guard, ALossyRadioWithJitterIsNoCongestion) {
+  for (const int links : {1, 6}) {
+    for (const Duration jitter : {0ms, 3ms, 6ms}) {
+      Bottleneck path{{.line = Rate::kbps(20'000),
+                       .round_trip = 110ms,
+                       .stream = Rate::kbps(6000),
+                       .links = links,
+                       .loss = 0.03,
+                       .jitter = jitter}};
+      EXPECT_GT(path.run_for(120s).stream_passed, 0.99);
+    }
+  }
+}
+
+TEST(Guard, HiccupsThatOverflowTheBufferSetNoLimit) {
+  Bottleneck path{{.stream = Rate::kbps(2500)}};
+  for (int i = 0; i < 10; ++i) {
+    path.run_for(9s);
+    path.hiccup(900ms);
+    path.run_for(2s);
+    EXPECT_FALSE(path.guards().of(0).limit());
+  }
+}
+
+TEST(Guard, AQueueThatStandsOnEveryPathLimitsTheUplinkThoughNothingIsLost) {
+  Guards guards{3};
+  for (Instant now{1h}; now < Instant{1h + 20s}; now += 250ms) {
+    const Duration queue = now < Instant{1h + 10s} ? 0ms : 150ms;
+    for (std::size_t link = 0; link < 3; ++link) {
+      guards.note_sent(now, link, 40'000);
+      guards.note_report(now, link, 0, {.round_trip = 50ms + queue, .queue = queue}, true);
+    }
+    ASSERT_TRUE(queue > 0ms || !guards.uplink_limit());
+  }
+
+  EXPECT_LT(guards.uplink_limit().value_or(Rate::kbps(3840)), Rate::kbps(1920));
+  EXPECT_FALSE(guards.of(0).limit());
+}
+
+TEST(Guard, OneReceiverCannotLimitTheUplinkOrAnotherLink) {
+  Guards guards{2};
+  Instant now{1h};
+  for (std::uint8_t missing = 0; missing < 200; missing += 5, now += 250ms) {
+    guards.note_sent(now, 0, 90'000);
+    guards.note_sent(now, 1, 30'000);
+    guards.note_report(now, 0, missing, {.overflowed = true, .round_trip = 200ms, .queue = 150ms}, true);
+    guards.note_report(now, 1, 0, {.round_trip = 50ms}, true);
+  }
+
+  EXPECT_TRUE(guards.of(0).limit());
+  EXPECT_FALSE(guards.of(1).limit());
+  EXPECT_FALSE(guards.uplink_limit());
+}
+
+}  // namespace
+}  // namespace mixcast
