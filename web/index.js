@@ -157,6 +157,7 @@ function steer() {
   considerRest();
   considerHls();
   considerFreshStart();
+  reception.notePictures(screen.player.pictures);
   if (reception.supply) handleStatus(reception.steer(reception.supply, screen.player.showing, screen.player.wish));
 }
 

@@ -5,12 +5,13 @@ import { canRun, newLinkSecret, Peer } from "./peer.js";
 import { hex } from "./player/bytes.js";
 import { Report } from "./report.js";
 import { storage } from "./storage.js";
+import { Strain } from "./strain.js";
 import { Supply } from "./stream/supply.js";
 import { viewerCode } from "./viewer_code.js";
 
 /**
  * @typedef {{id: string, channel: number[], trackers: string[], options: URLSearchParams}} Link
- * @typedef {import("./stream/supply.js").Status & {reason?: string, server_bytes?: number, peer_bytes?: number, shard?: string}} MeshStatus
+ * @typedef {import("./stream/supply.js").Status & {reason?: string, server_bytes?: number, peer_bytes?: number, upload_kbps?: number, shard?: string}} MeshStatus
  * @typedef {{edges?: string[], open?: boolean, mesh_percent?: number}} News Of event.json.
  * @typedef {object} Owner
  * @property {() => void} onChange Asks for a call of steer().
@@ -41,6 +42,7 @@ export class Reception {
   #link;
   #owner;
   #seat;
+  #strain = new Strain();
   /** @type {News} */
   #news = {};
   /** @type {string[]} Those that the last Supply had learned of. */
@@ -117,6 +119,12 @@ export class Reception {
     this.supply?.addEdges(news.edges);
   }
 
+  /** @param {Parameters<Strain["note"]>[1]} pictures The player's counts. */
+  notePictures(pictures) {
+    this.#strain.note(performance.now(), pictures, this.#meshStatus?.upload_kbps);
+    this.followSharing();
+  }
+
   /** After the fan's choice has changed. */
   followSharing() {
     this.#peer?.limitUpload(this.#uploadLimit());
@@ -155,7 +163,7 @@ export class Reception {
   #uploadLimit() {
     if (!this.#owner.shares()) return 0;
     const kbps = parseInt(this.#link.options.get("upload_kbps") ?? "");
-    return kbps >= 0 ? Math.min(kbps, 1e6) : undefined;
+    return kbps >= 0 ? Math.min(kbps, this.#strain.limitKbps ?? 1e6) : this.#strain.limitKbps;
   }
 
   /** @param {Supply} supply */

@@ -138,6 +138,10 @@ export class CodecPlayer {
     return this.#run?.frames;
   }
 
+  get pictures() {
+    return this.#run?.picture.pictures;
+  }
+
   get shownPts() {
     return this.#run?.picture.shownPts;
   }

@@ -88,6 +88,12 @@ export class LivePlayer {
     return this.#player.showing || Boolean(this.#player.hasPicture && this.#player.frames.holdsSlide);
   }
 
+  // How many were due since the player began, and how many of those this machine was too busy to show.
+  get pictures() {
+    const quality = document.hidden ? undefined : this.#player.element.getVideoPlaybackQuality?.();
+    return quality ? { due: quality.totalVideoFrames, dropped: quality.droppedVideoFrames } : this.#player.pictures;
+  }
+
   // How long after the viewer has played a picture it is on the screen.
   get bufferS() {
     return this.#player.bufferS;

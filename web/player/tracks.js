@@ -8,6 +8,7 @@ const DECODE_AHEAD_MS = 100;
 const CANVAS_TO_SCREEN_MS = 20; // A refresh, and the wait for it.
 const MAX_DECODE_MS = 100;
 const MAX_UNDECODED = 15; // Beyond this the machine is too slow, and drops what is left at each keyframe.
+const MOST_UNSEEN = 600; // Pictures. Without a keyframe among so many, they are decoded after all.
 const TIMESTAMP_ERROR_US = 500; // Safari's are at times off by one.
 const FORGOTTEN_US = 1e6; // A picture that the decoder has passed by so much will not come. Safari may put them out of order.
 // A decoder that has taken so many pictures over so long, and put out none, never will. H.264 holds back at most 16.
@@ -30,6 +31,7 @@ export class PictureTrack {
   #decoder;
   #sequence = null; // The parameter sets that the decoder is configured for.
   #waiting = [];
+  #unseen = []; // Passed over while the page is hidden, from the last keyframe on.
   #decoding = new Map(); // By timestamp.
   #decoded = [];
   #decodeMs = 5;
@@ -37,6 +39,7 @@ export class PictureTrack {
   #spentPts = -Infinity; // The latest of a picture that was drawn or is repeated. Pictures come out of order.
   shownAt = -Infinity;
   shownPts = NaN;
+  pictures = { due: 0, dropped: 0 }; // Of those that came in time to be seen.
   onShown; // Is called after each picture.
   heldMs = 0; // From a picture's arrival to the screen.
 
@@ -62,8 +65,12 @@ export class PictureTrack {
 
   advance(now) {
     const drawing = now + CANVAS_TO_SCREEN_MS - this.#clock.offset;
-    while (this.#waiting[0]?.dts <= drawing + DECODE_AHEAD_MS) this.#decode(now, this.#waiting.shift());
+    const rests = document.hidden && this.shownAt > -Infinity;
+    while (rests && this.#waiting[0]?.dts <= drawing) this.#passOver(now, this.#waiting.shift());
+    if (!rests || this.#unseen.length > MOST_UNSEEN) for (const picture of this.#unseen.splice(0)) this.#decode(now, picture);
+    while (!rests && this.#waiting[0]?.dts <= drawing + DECODE_AHEAD_MS) this.#decode(now, this.#waiting.shift());
     const due = this.#decoded.splice(0, this.#decoded.findLastIndex(({ pts }) => pts <= drawing) + 1);
+    if (!rests) due.forEach((picture) => this.#count(picture, picture !== due.at(-1)));
     if (due.at(-1)?.pts > this.#spentPts && !isOverdue(due.at(-1).bornAt)) this.#draw(now, due.at(-1));
     for (const { frame } of due) frame.close();
   }
@@ -83,7 +90,22 @@ export class PictureTrack {
     this.#decoder.decode(new EncodedVideoChunk({ type: key ? "key" : "delta", timestamp, data }));
   }
 
+  // To the rest of the page it counts as shown, so that cues and captions keep their time.
+  #passOver(now, picture) {
+    if (picture.codec) this.#unseen = [];
+    this.#unseen.push(picture);
+    this.#owed = { pictures: 0, since: Infinity };
+    if (picture.pts > this.#spentPts && !isOverdue(picture.bornAt)) this.#noteShown(now, picture);
+  }
+
+  #count({ pts, arrived }, isDropped) {
+    if (pts <= this.#spentPts || arrived + CANVAS_TO_SCREEN_MS > pts + this.#clock.offset) return;
+    ++this.pictures.due;
+    this.pictures.dropped += isDropped;
+  }
+
   #dropUndecoded() {
+    for (const picture of this.#decoding.values()) this.#count(picture, true);
     this.#decoder.reset();
     this.#decoding.clear();
     this.#sequence = null;
@@ -114,6 +136,10 @@ export class PictureTrack {
     const [width, height] = [frame.displayWidth, frame.displayHeight];
     if (this.#canvas.width !== width || this.#canvas.height !== height) Object.assign(this.#canvas, { width, height });
     this.#canvas.getContext("2d", { alpha: false }).drawImage(frame, 0, 0, width, height);
+    this.#noteShown(now, { arrived, pts });
+  }
+
+  #noteShown(now, { arrived, pts }) {
     this.heldMs = smooth(this.heldMs, now + CANVAS_TO_SCREEN_MS - arrived);
     [this.shownAt, this.shownPts, this.#spentPts] = [now, pts, pts];
     this.onShown?.();
