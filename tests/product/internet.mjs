@@ -51,7 +51,7 @@ export class Internet {
 
   // `nat` is "none", "usual" (one outside port for all peers) or "symmetric" (another for each).
   // `enter` is the command that runs what follows it on the home's laptop.
-  async home({ nat = "usual", uplinkKbps, udp = true } = {}) {
+  async home({ nat = "usual", uplinkKbps, bufferMs = 200, udp = true } = {}) {
     const number = ++Internet.#homes;
     const ip = `198.18.${number}.2`;
     const router = await this.#namespace();
@@ -65,7 +65,7 @@ export class Internet {
       ip address add 198.18.${number}.1/24 dev home${number}
       ip rule add iif home${number} table ${1000 + number}`);
     shell(router.enter, `ip link set wan up; ip address add ${ip}/24 dev wan; ip route add default via 198.18.${number}.1`);
-    if (uplinkKbps) shell(router.enter, `tc qdisc add dev wan root tbf rate ${uplinkKbps}kbit burst 3200 latency 200ms`);
+    if (uplinkKbps) shell(router.enter, `tc qdisc add dev wan root tbf rate ${uplinkKbps}kbit burst 3200 latency ${bufferMs}ms`);
     if (nat !== "none") {
       shell(router.enter, `
         sysctl -qw net.ipv4.ip_forward=1
