@@ -179,6 +179,7 @@ CLI::App& add_clients(CLI::App& app, CrowdOptions& options) {
   clients.add_option("--duration-s", options.duration_s, "When all leave")->check(CLI::Range(0.0, 1e6));
   const CLI::Range share(0.0, 1.0);
   clients.add_option("--no-upload", options.no_upload, "The share that uploads nothing")->check(share);
+  clients.add_option("--rtp", options.rtp, "The share that sends to other browsers by RTP")->check(share);
   clients.add_option("--secluded", options.secluded, "The share that reaches no other browser")->check(share);
   clients.add_option("--no-udp", options.no_udp, "The share that has only TCP")
       ->check(share)

@@ -41,7 +41,7 @@ set(built ${web}/../build-wasm)
 embed(caption_decoder.js ${built}/caption_decoder.js)
 file(GLOB page_files ${built}/index.html ${built}/carry.html ${built}/software_verifier.js ${built}/viewer.wasm ${built}/worker.js
      ${built}/rules_script.js ${built}/caption_decoder.js ${built}/rewind.js ${built}/part-* ${modules}/mpegts.js/dist/mpegts.js
-     ${web}/peer.js ${web}/safety_net.js ${web}/viewer_code.js
+     ${web}/peer.js ${web}/rtp_track.js ${web}/safety_net.js ${web}/viewer_code.js
      ${web}/style.css ${web}/player/bytes.js ${web}/player/segments.js)
 file(GLOB_RECURSE stale ${page}/*)
 foreach(path IN LISTS page_files)

@@ -186,6 +186,7 @@ class Crowd {
   [[nodiscard]] ClientConfig config_of(int number) const {
     const double draw = std::fmod((number + 1) * std::numbers::phi, 1);
     ClientConfig config{page_, draw >= options_.no_udp, draw < options_.secluded};
+    config.page.rtp = 1 - draw <= options_.rtp;
     if (draw < options_.no_upload) config.page.viewer.max_upload = Rate{};
     if (!tickets_.empty()) config.page.viewer.ticket = tickets_[number];
     if (!sites_.empty()) config.page.site = sites_[number % sites_.size()];

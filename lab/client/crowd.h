@@ -21,6 +21,7 @@ struct CrowdOptions {
   // upload.
   double no_upload = 0;
   double secluded = 0;
+  double rtp = 0;  // Counted from the other end, so those that share come first.
   double no_udp = 0;
   int max_height = 0;
   std::string tickets;

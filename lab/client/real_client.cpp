@@ -17,6 +17,7 @@ RealClient::RealClient(Instant now, UdpSocket socket, const ClientConfig& config
     page.viewer.transport = &kDataChannels;
     viewer_ = std::make_unique<Viewer>(now, real_crypto(), page.viewer, fresh_seed());
     tab_ = open_tab(*viewer_, page.viewer.trackers);
+    tab_->allow_rtp(page.rtp);
     node_ = tab_.get();
     return;
   }

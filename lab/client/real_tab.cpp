@@ -9,6 +9,7 @@ namespace {
 using namespace rtc;
 
 constexpr std::uint32_t kMagicCookie = 0x2112a442;
+constexpr std::uint8_t kRtpVersion = 0x80;
 constexpr std::size_t kStunHeader = 20;
 constexpr std::size_t kTransactionAt = 8;
 constexpr std::size_t kMappedPortAt = kStunHeader + 6;
@@ -46,8 +47,11 @@ void RealTab::handle_datagram(Instant now, const Datagram& datagram) {
   if (is_stun(datagram.bytes)) return handle_stun(datagram);
   const auto newest = std::find_if(connections_.rbegin(), connections_.rend(),
                                    [&](const auto& each) { return each.second.peer == datagram.from; });
-  if (newest != connections_.rend() && is_dtls(datagram.bytes))
-    handle_dtls(newest->first, newest->second, datagram.bytes);
+  if (newest == connections_.rend()) return;
+  if (is_dtls(datagram.bytes)) return handle_dtls(newest->first, newest->second, datagram.bytes);
+  if (datagram.bytes.size() > webrtc::kRtpOverhead && datagram.bytes[0] == kRtpVersion &&
+      newest->second.sctp.is_open())
+    deliver(newest->first, datagram.bytes.subspan(webrtc::kRtpOverhead));
 }
 
 void RealTab::dial(Id id, const Address& host) {
@@ -74,6 +78,14 @@ void RealTab::connect(Id id, const std::string& answer) {
 void RealTab::send(Id id, ByteView message) {
   SctpChannel& sctp = connections_.at(id).sctp;
   if (sctp.is_open() && sctp.buffered() < kMostBuffered) sctp.send(now_, message);
+}
+
+bool RealTab::send_rtp(Id id, ByteView message) {
+  Bytes packet(webrtc::kRtpOverhead);
+  packet[0] = kRtpVersion;
+  packet.insert(packet.end(), message.begin(), message.end());
+  connections_.at(id).wire(packet);
+  return true;
 }
 
 void RealTab::close(Id id) {

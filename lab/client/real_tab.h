@@ -9,7 +9,8 @@
 namespace mixcast::lab {
 
 // A browser whose connections speak real STUN, DTLS and SCTP, to unchanged servers and to others like it.
-// They share one port. Its ICE checks are not signed, so it cannot call a real browser.
+// They share one port. Its ICE checks are not signed, so it cannot call a real browser. Its RTP packets have
+// the real size, but are not encrypted a second time.
 class RealTab final : public webrtc::BasicTab {
  public:
   using BasicTab::BasicTab;
@@ -34,6 +35,7 @@ class RealTab final : public webrtc::BasicTab {
   void create(Id id, std::span<const Address> stun) override;
   void connect(Id id, const std::string& answer) override;
   void send(Id id, ByteView message) override;
+  bool send_rtp(Id id, ByteView message) override;
   void close(Id id) override;
   [[nodiscard]] std::size_t buffered(Id id) const override { return connections_.at(id).sctp.buffered(); }
   void tick() override;

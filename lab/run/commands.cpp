@@ -154,6 +154,8 @@ Command Commands::browser(HostId id, const Host& host) const {
                   venue_.bound(id).to_string(),
                   "--no-upload",
                   host.uploads ? "0" : "1",
+                  "--rtp",
+                  host.rtp ? "1" : "0",
                   "--max-height",
                   std::to_string(host.max_height),
                   "--output",

@@ -75,6 +75,7 @@ void draw_unsteadiness(const ViewerClass& kind, Random random, Host& host) {
   host.reorder = random.between(kind.reorder.low, kind.reorder.high);
   host.hiccups_per_min = random.between(kind.hiccups_per_min.low, kind.hiccups_per_min.high);
   host.hiccup = kind.hiccup;
+  host.rtp = random.chance(kind.rtp);
 }
 
 // Each class fills one address after the other, in the order of arrival.

@@ -41,6 +41,7 @@ struct Host {
   int max_height = 0;
   bool uploads = true;
   bool udp = true;
+  bool rtp = false;
   double cores = 1;
 };
 

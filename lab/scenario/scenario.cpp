@@ -122,6 +122,7 @@ ViewerClass read_class(Section& section) {
   section.read("max_height", kind.max_height, {1, 10'000});
   section.read("uploads", kind.uploads);
   section.read("udp", kind.udp);
+  section.read("rtp", kind.rtp, {0, 1});
   section.read("cores", kind.cores, {0.05, 64});
   section.choose("nat", kind.nat, kNatNames);
   section.choose("client", kind.client, kClientNames);

@@ -83,6 +83,7 @@ struct ViewerClass {
   int max_height = 0;  // 0: no limit.
   bool uploads = true;
   bool udp = true;
+  double rtp = 0;    // The share of its browsers that send to others by RTP.
   double cores = 1;  // That a browser can give to the mesh.
 };
 

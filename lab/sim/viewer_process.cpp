@@ -41,6 +41,7 @@ web::PageConfig page_of(const World& world, HostId host, ViewerConfig viewer) {
   web::PageConfig page{std::move(viewer),
                        address_of({static_host(world.scenario, world.hosts[host].region)})};
   for (HostId edge = 1; edge <= world.scenario.edges.count; ++edge) page.edges.push_back(address_of({edge}));
+  page.rtp = world.hosts[host].rtp;
   return page;
 }
 
@@ -58,6 +59,7 @@ class ViewerProcess final : public Process {
     start(now);
     if constexpr (std::is_same_v<ViewerType, Viewer>) {
       if (in_browser()) tab_ = std::make_unique<webrtc::Tab>(*viewer_, world.trackers);
+      if (tab_) tab_->allow_rtp(world.hosts[host].rtp);
     }
   }
 

@@ -34,7 +34,8 @@ std::optional<Transmit> BasicTab::poll_transmit(Instant now, ByteSpan buffer) {
     if (!transmit || (secluded_ && transmit->to.browser)) continue;
     const ByteView datagram = buffer.first(transmit->size);
     sending_ = *transmit;
-    switchboard_.send(now, transmit->to, datagram, viewer_.introducers().of(transmit->to, datagram));
+    switchboard_.send(now, transmit->to, datagram, viewer_.introducers().of(transmit->to, datagram),
+                      *transmit);
     sending_ = {};
   }
   return outbox_.take(buffer);

@@ -17,6 +17,9 @@ class BasicTab : public Node, protected browser::Connections {
   // As behind a symmetric NAT, once it has found that out.
   void seclude() { secluded_ = true; }
 
+  // As Chromium can. Every tab receives it.
+  void allow_rtp(bool allowed) { switchboard_.allow_rtp(allowed); }
+
   void handle_wakeup(Instant now) final;
   void handle_stop(Instant now) final { viewer_.handle_stop(now_ = now); }
   [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer) final;

@@ -18,6 +18,7 @@ enum class Kind : std::uint8_t {
   kHandshake,  // One flight of the rest of ICE, of DTLS or of SCTP's opening.
   kSctp,
   kClose,
+  kRtp,
 };
 
 constexpr bool is_webrtc(ByteView bytes) { return bytes[0] >= 0x20 && bytes[0] <= 0x3f; }
@@ -30,6 +31,7 @@ inline constexpr std::size_t kCheckedBytes = 64;
 inline constexpr std::size_t kCloseBytes = 39;
 inline constexpr std::size_t kSctpOverhead = 65;
 inline constexpr std::size_t kSctpOverheadBetweenBrowsers = 50;  // They agree on shorter records.
+inline constexpr std::size_t kRtpOverhead = 22;
 // The leader sends the even flights, and the other end answers each with the next. The last pair is SCTP's.
 inline constexpr std::array<std::size_t, 10> kFlightsToNativeHost{100, 64,  1200, 60, 1200,
                                                                   650, 550, 70,   90, 150};

@@ -25,6 +25,7 @@ void Tab::handle_datagram(Instant now, const Datagram& datagram) {
   if (kind == Kind::kCheck) outbox_.add(connection.route, Kind::kChecked, kCheckedBytes);
   if (kind == Kind::kHandshake) handle_flight(id, connection, in.u8());
   if (kind == Kind::kClose) switchboard_.handle_close(id);
+  if (kind == Kind::kRtp && connection.association) return deliver(id, datagram.bytes.last(in.remaining()));
   if (kind != Kind::kSctp || !connection.association) return;
   Bytes message = connection.association->receive(now, in);
   deliver(id, message);
@@ -68,6 +69,13 @@ void Tab::connect(Id id, const std::string& answer) {
 void Tab::send(Id id, ByteView message) {
   auto& association = connections_.at(id).association;
   if (association && association->buffered() < kMostBuffered) association->send(now_, message, sending_);
+}
+
+bool Tab::send_rtp(Id id, ByteView message) {
+  const std::size_t size = kRtpOverhead + message.size() + sending_.omitted;
+  outbox_.add(
+      connections_.at(id).route, Kind::kRtp, size, [&](Writer& out) { out.bytes(message); }, sending_.coded);
+  return true;
 }
 
 void Tab::close(Id id) {

@@ -33,6 +33,7 @@ class Tab final : public BasicTab {
   void create(Id id, std::span<const Address> stun) override;
   void connect(Id id, const std::string& answer) override;
   void send(Id id, ByteView message) override;
+  bool send_rtp(Id id, ByteView message) override;
   void close(Id id) override;
   [[nodiscard]] std::size_t buffered(Id id) const override;
   void tick() override;

@@ -33,9 +33,9 @@ bool TabCpu::charge_for(Duration now, ByteView packet, std::size_t size) {
   const Kind kind{in.u8()};
   in.u16();  // The connection.
   if (kind == Kind::kHandshake && in.u8() == kFirstDtlsFlight) charge(now, kOpening);
-  if (kind != Kind::kSctp || Association::Header::read(in).number == 0) return false;
-  charge(now,
-         from_ms(kCarryingMs * static_cast<double>(size - kSctpOverheadBetweenBrowsers) / kBytesInMegabit));
+  if (kind != Kind::kRtp && (kind != Kind::kSctp || Association::Header::read(in).number == 0)) return false;
+  const std::size_t bytes = size - (kind == Kind::kRtp ? kRtpOverhead : kSctpOverheadBetweenBrowsers);
+  charge(now, from_ms(kCarryingMs * static_cast<double>(bytes) / kBytesInMegabit));
   return true;
 }
 

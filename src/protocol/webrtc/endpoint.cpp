@@ -28,7 +28,7 @@ bool is_plain(std::string_view word) {
 
 // "a=candidate:FOUNDATION COMPONENT TRANSPORT PRIORITY HOST PORT typ TYPE ...". Public ones come first.
 void add_candidate(const Words& fields, std::vector<Endpoint::Candidate>& candidates) {
-  if (fields.size() < 8 || (fields[2] != "udp" && fields[2] != "UDP")) return;
+  if (fields.size() < 8 || fields[1] != "1" || (fields[2] != "udp" && fields[2] != "UDP")) return;
   candidates.insert(fields[7] == "host" ? candidates.end() : candidates.begin(),
                     {std::string{fields[4]}, std::string{fields[5]}});
 }

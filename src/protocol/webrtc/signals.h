@@ -13,6 +13,10 @@ enum class Signal : std::uint8_t {
   kPassedOn,       // Address, text: the browser that I know at that address sends you this.
   kPing,           // Is this channel still known to you?
   kPong,
+  // Between browsers: see FastPath.
+  kKnock,  // By RTP.
+  kHeard,
+  kLeft,  // I send by the channel again.
 };
 
 inline constexpr std::size_t kMaxSignalText = 600;
@@ -21,7 +25,7 @@ inline constexpr double kSignalsPerSecond = 60;
 
 constexpr bool is_signal(ByteView message) {
   return !message.empty() && message[0] >= static_cast<std::uint8_t>(Signal::kPassOn) &&
-         message[0] <= static_cast<std::uint8_t>(Signal::kPong);
+         message[0] <= static_cast<std::uint8_t>(Signal::kLeft);
 }
 
 struct Envelope {

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/fair_share.h"
-#include "protocol/transport/transport.h"
+#include "protocol/transport/fast_path.h"
 #include "protocol/webrtc/endpoint.h"
 #include "protocol/webrtc/signals.h"
 
@@ -25,6 +25,8 @@ class Connections {
   virtual void create(ConnectionId id, std::span<const Address> stun) = 0;
   virtual void connect(ConnectionId id, const std::string& answer) = 0;
   virtual void send(ConnectionId id, ByteView message) = 0;
+  // To another browser, as the payload of an RTP packet, which no window holds back. False if it cannot now.
+  virtual bool send_rtp(ConnectionId /*id*/, ByteView /*message*/) { return false; }
   virtual void close(ConnectionId id) = 0;
   [[nodiscard]] virtual std::size_t buffered(ConnectionId id) const = 0;
 };
@@ -46,16 +48,26 @@ class Switchboard {
   // The shard that the viewer has been referred to. It counts as a tracker.
   void set_shard(const std::optional<Address>& shard) { shard_ = shard; }
 
-  // Without an introducer, a datagram for a browser goes only over a channel that is there already.
-  void send(Instant now, const Address& to, ByteView datagram, const std::optional<Address>& introducer);
+  // Without an introducer, a datagram for a browser goes only over a channel that is there already. Of
+  // `about`, only `omitted` and `coded` are used.
+  void send(Instant now, const Address& to, ByteView datagram, const std::optional<Address>& introducer,
+            const Transmit& about = {});
+  // Whether to send by RTP where that works. It is off until this is called.
+  void allow_rtp(bool allowed) { allows_rtp_ = allowed; }
   // The sender, if the message is a datagram for the viewer.
   [[nodiscard]] std::optional<Address> handle_message(Instant now, ConnectionId id, ByteView message);
   void handle_offer(Instant now, ConnectionId id, std::string_view sdp);
   // The host at its other end, unless it was open before.
   std::optional<Address> handle_open(Instant now, ConnectionId id);
   void handle_close(ConnectionId id);
-  // What waits in the channels' buffers now. It is valid until the next call.
+  // What waits in the channels' buffers now, and which are bypassed. It is valid until the next call.
   [[nodiscard]] std::span<const HeldBack> held_back();
+  // Of the open channels to browsers.
+  struct LinkCount {
+    int all = 0;
+    int by_rtp = 0;  // Outward.
+  };
+  [[nodiscard]] LinkCount browser_links() const;
   // False behind a symmetric NAT: no channel to a browser has opened, and either several have answered a
   // call, or two trackers see one connection at different ports.
   [[nodiscard]] bool reaches_browsers() const { return reached_browser_ || unreached_ < kUnreachedLimit; }
@@ -84,6 +96,7 @@ class Switchboard {
     bool paid = false;       // We have sent it as many.
     bool doubted = false;    // As a STUN server.
     // Toward a browser.
+    FastPath rtp;
     Address introducer;
     Address stun;  // Who has told us our address.
     std::optional<Endpoint> ours;
@@ -111,6 +124,8 @@ class Switchboard {
   void describe_ourselves(Instant now, Channel& channel);
   void repeat(Instant now, Channel& channel);
   void ping(Instant now, Channel& channel);
+  void tend_rtp(Instant now, Channel& channel);
+  void handle_rtp_signal(Channel& from, rtc::Signal signal);
   void send_on(Channel& channel, ByteView message);
   void send_if_open(const Address& to, ByteView message);
   void close(const Channel& channel);
@@ -124,9 +139,11 @@ class Switchboard {
   std::vector<Address> trackers_;
   std::optional<Address> shard_;
   bool expects_calls_;
+  bool allows_rtp_ = false;
   std::list<Channel> channels_;
   std::vector<Channel*> undrained_;
-  std::vector<HeldBack> held_back_;
+  std::vector<HeldBack> held_back_;  // Those that are bypassed come first.
+  std::size_t bypassed_ = 0;
   std::vector<Spare> spares_;  // Oldest first.
   bool tested_nat_ = false;
   std::int32_t created_ = 0;

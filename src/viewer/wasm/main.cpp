@@ -18,6 +18,7 @@ FROM_WORKER(dial) void worker_dial(int connection, const char* host, std::size_t
 FROM_WORKER(create) void worker_create(int connection, const char* stun, std::size_t size);
 FROM_WORKER(connect) void worker_connect(int connection, const char* answer, std::size_t size);
 FROM_WORKER(send) void worker_send(int connection, const std::uint8_t* message, std::size_t size);
+FROM_WORKER(sendRtp) bool worker_send_rtp(int connection, const std::uint8_t* message, std::size_t size);
 FROM_WORKER(close) void worker_close(int connection);
 FROM_WORKER(buffered) std::size_t worker_buffered(int connection);
 FROM_WORKER(fetch) void worker_fetch(int request, const char* path, std::size_t size);
@@ -26,7 +27,8 @@ FROM_WORKER(video) void worker_video(int stream, const std::uint8_t* media, std:
 FROM_WORKER(videoEnd) void worker_video_end(int stream);
 FROM_WORKER(status)
 void worker_status(const char* json, std::size_t size, bool plays_streamed, bool edge_is_lost, bool is_stuck,
-                   bool line_is_full, int ceiling, const char* shard, std::size_t shard_size);
+                   bool line_is_full, int ceiling, const char* shard, std::size_t shard_size, int links,
+                   int rtp_links);
 FROM_WORKER(event) void worker_event(const char* json, std::size_t size);
 
 // There is one thread, and it never exits.
@@ -57,6 +59,9 @@ class WorkerConnections final : public browser::Connections {
   }
   void send(ConnectionId id, ByteView message) override {
     worker_send(static_cast<int>(id), message.data(), message.size());
+  }
+  bool send_rtp(ConnectionId id, ByteView message) override {
+    return worker_send_rtp(static_cast<int>(id), message.data(), message.size());
   }
   std::size_t buffered(ConnectionId id) const override { return worker_buffered(static_cast<int>(id)); }
   void close(ConnectionId id) override { worker_close(static_cast<int>(id)); }
@@ -153,7 +158,8 @@ class Peer {
     viewer_.set_held_back(switchboard_.held_back());
     while (const auto transmit = viewer_.poll_transmit(now, buffer)) {
       const ByteView datagram = ByteView{buffer}.first(transmit->size);
-      switchboard_.send(now, transmit->to, datagram, viewer_.introducers().of(transmit->to, datagram));
+      switchboard_.send(now, transmit->to, datagram, viewer_.introducers().of(transmit->to, datagram),
+                        *transmit);
       viewer_.set_held_back(switchboard_.held_back());
     }
   }
@@ -194,9 +200,10 @@ class Peer {
     next_status_ = now + kStatusInterval;
     const std::string status = showing_.status_json(now);
     const std::string shard = viewer_.trackers().edge() ? viewer_.trackers().edge()->address.to_string() : "";
+    const auto [links, rtp_links] = switchboard_.browser_links();
     worker_status(status.data(), status.size(), stream_.is_played(now), edge_.is_lost(now),
                   stream_.is_stuck(now), stream_.line_is_full(), viewer_.ceiling(), shard.data(),
-                  shard.size());
+                  shard.size(), links, rtp_links);
   }
 
   Viewer viewer_;
@@ -289,6 +296,7 @@ TO_WORKER(wishFor) void wish_for(std::size_t size, int max_height, bool hidden) 
   peer->wish_for({.name = std::string{input_text(size)}, .max_height = max_height, .hidden = hidden});
 }
 TO_WORKER(setReportsElsewhere) void set_reports_elsewhere(bool does) { peer->set_reports_elsewhere(does); }
+TO_WORKER(allowRtp) void allow_rtp(bool allowed) { peer->switchboard().allow_rtp(allowed); }
 TO_WORKER(stop) void stop() { peer->stop(); }
 // Milliseconds until the next turn, or -1 for none.
 TO_WORKER(turn) double turn() { return to_ms(peer->turn().value_or(-1ms)); }
