@@ -12,7 +12,7 @@ import { viewerCode } from "./viewer_code.js";
 /**
  * @typedef {{id: string, channel: number[], trackers: string[], options: URLSearchParams}} Link
  * @typedef {import("./stream/supply.js").Status & {reason?: string, server_bytes?: number, peer_bytes?: number, upload_kbps?: number, shard?: string}} MeshStatus
- * @typedef {{edges?: string[], open?: boolean, mesh_percent?: number}} News Of event.json.
+ * @typedef {{edges?: string[], open?: boolean, mesh_percent?: number, browser_rtp?: boolean}} News Of event.json.
  * @typedef {object} Owner
  * @property {() => void} onChange Asks for a call of steer().
  * @property {() => import("./stream/supply.js").Wish} firstWish
@@ -145,6 +145,7 @@ export class Reception {
     if (mayJoin && (hasPicture || supply.hasNoHeadStart) && !supply.needsDownlink) this.#joinMesh(supply);
     supply.wish = wish;
     this.#peer?.wishFor(supply.viewersWish);
+    this.#peer?.allowRtp(this.#news.browser_rtp !== false);
     this.hasConnected ||= supply.isServed || Boolean(this.#meshStatus?.connected);
     return supply.steer(this.#lacksMesh || !this.isInShare ? this.#statusWithoutMesh(supply) : (this.#meshStatus ?? { state: "joining" }));
   }

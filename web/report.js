@@ -11,7 +11,7 @@
  * @property {boolean} inMesh
  * @property {boolean} byHls Its server counts the player.
  * @property {{playedBytes: number, streamBytes: number}} [supplied]
- * @property {{server_bytes?: number, peer_bytes?: number, shard?: string}} [meshed]
+ * @property {{server_bytes?: number, peer_bytes?: number, shard?: string, browserLinks?: number, rtpLinks?: number}} [meshed]
  */
 
 const COUNTS = /** @type {const} */ (["played_ms", "stalled_ms", "stalls", "played_kb", "server_kb", "peer_kb"]);
@@ -204,7 +204,7 @@ export class Report {
     const { rung = "", delayMs = 0, inMesh = false, meshed } = this.meter.sight ?? {};
     const rises = COUNTS.map((name) => `${name}=${Math.max(Math.floor(counts[name]) - Math.floor(this.#answered[name]), 0)}`).join("&");
     const ticket = encodeURIComponent(this.#link.options.get("ticket") ?? "");
-    const query = `id=${this.#id}&serial=${this.#serial}&state=${state}&device=${deviceKind()}&rung=${rung}&mesh=${Number(inMesh)}&shard=${encodeURIComponent(meshed?.shard ?? "")}&delay_ms=${Math.max(Math.round(delayMs) || 0, 0)}&start_ms=${start}&${rises}&before_ms=${timeIn(this.#answered)}&clean_ms=${Math.max(timeIn(this.#answered) - this.#stalledUntilMs, 0)}&ticket=${ticket}`;
+    const query = `id=${this.#id}&serial=${this.#serial}&state=${state}&device=${deviceKind()}&rung=${rung}&mesh=${Number(inMesh)}&links=${meshed?.browserLinks ?? 0}&rtp_links=${meshed?.rtpLinks ?? 0}&shard=${encodeURIComponent(meshed?.shard ?? "")}&delay_ms=${Math.max(Math.round(delayMs) || 0, 0)}&start_ms=${start}&${rises}&before_ms=${timeIn(this.#answered)}&clean_ms=${Math.max(timeIn(this.#answered) - this.#stalledUntilMs, 0)}&ticket=${ticket}`;
     return fetch(`${site}${this.#link.id}/report?${query}`, { method: "POST", keepalive: state === "gone", signal: AbortSignal.timeout?.(ANSWER_MS) }).catch(() => null);
   }
 }

@@ -12,9 +12,9 @@ tracking::Document document_of(const std::string& bytes) {
 }  // namespace
 
 std::vector<tracking::Document> PageDocuments::write(const PageDetails& details) {
-  const tracking::Document text =
-      document_of(fmt::format("{}:{}:{}:{:d} {}\n{}", details.past_port, details.event, details.mesh_percent,
-                              details.is_carried, details.starts_at, details.title));
+  const tracking::Document text = document_of(
+      fmt::format("{}:{}:{}:{:d}:{:d} {}\n{}", details.past_port, details.event, details.mesh_percent,
+                  details.is_carried, details.browser_rtp, details.starts_at, details.title));
   if (!details.poster) return {text};
   if (std::exchange(poster_, details.poster) != details.poster)
     poster_document_ = document_of(poster_->bytes);
@@ -33,7 +33,7 @@ std::optional<PageDetails> PageDocuments::read(const BulletinReader& bulletin) {
   std::istringstream numbers{line.substr(0, line.find(' '))};
   char colon = 0;
   numbers >> details.past_port >> colon >> details.event >> colon >> details.mesh_percent >> colon >>
-      details.is_carried;
+      details.is_carried >> colon >> details.browser_rtp;
   return details;
 }
 

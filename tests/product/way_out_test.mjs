@@ -46,7 +46,7 @@ for (const [engine, script] of [["the browser's player", () => ""], ["hls.js", h
 story("the API switches the mesh off and on in mid-event, and that outlasts a restart", async (show) => {
   const [{ url, packager }, origin] = await Promise.all([simpleHls(show), broadcastLoop(show, "--upload-kbps", 40_000)]);
   const api = new Api(show.control);
-  assert.deepEqual(await api.get("delivery"), { mesh_percent: 100 });
+  assert.deepEqual(await api.get("delivery"), { mesh_percent: 100, browser_rtp: true });
   for (const mesh_percent of [-1, 101, 0.5, "10", null]) assert.equal(await api.refusal("PATCH", "delivery", { mesh_percent }), "invalid_value");
   const fan = await visitSite(show, `src="${show.page}" fallback="${url}" muted`);
   const plain = await (await launchChromium(show)).newPage();

@@ -51,6 +51,17 @@ class Reports : public testing::Test {
   int serial_ = 0;
 };
 
+TEST_F(Reports, LinksByRtpAreCountedAsOfEachPagesLastReport) {
+  ASSERT_EQ(tell(1, 1, "state=playing&links=8&rtp_links=6"), 200);
+  ASSERT_EQ(tell(2, 2, "state=playing&links=2&rtp_links=50"), 200);
+  EXPECT_EQ(tell(3, 3, "state=playing&links=5000"), 400);
+  EXPECT_EQ(heads().tab_links, 10);
+  EXPECT_EQ(heads().rtp_links, 8);
+  wait(4s);
+  ASSERT_EQ(tell(1, 1, "state=playing&links=8&rtp_links=0"), 200);
+  EXPECT_EQ(heads().rtp_links, 2);
+}
+
 TEST_F(Reports, ThoseWhoStallStayInTheFiguresThoughTheyShareAnAddress) {
   run_with_office(50);
   EXPECT_EQ(heads().viewers(), 70);

@@ -29,6 +29,7 @@ struct PageDetails {
   std::uint16_t past_port = 0;
   std::uint32_t event = 0;  // The API's id.
   int mesh_percent = 100;   // The share of pages that may join the mesh.
+  bool browser_rtp = true;  // Pages may send to each other that way.
   bool is_carried = false;  // The video is a site's own HLS, which only that site's player can play.
 
   bool operator==(const PageDetails&) const = default;

@@ -111,6 +111,7 @@ void PageSite::describe(const PageDetails& details) {
   description_.update({{"title", details.title},
                        {"starts_at", details.starts_at},
                        {"mesh_percent", details.mesh_percent},
+                       {"browser_rtp", details.browser_rtp},
                        {"carried", details.is_carried},
                        {"poster", poster_ ? "poster?" + poster_->sha256.substr(0, 16) : ""}});
 }

@@ -67,6 +67,8 @@ class Options {
   std::string_view query_;
 };
 
+constexpr int kMostLinks = 64;
+
 Result<Told> read_report(std::string_view query, const Ladder& ladder) {
   Options options{query};
   const std::size_t state = options.choice("state", kStates);
@@ -79,6 +81,8 @@ Result<Told> read_report(std::string_view query, const Ladder& ladder) {
                  .device = static_cast<Device>(options.choice("device", std::span{kDeviceNames}.first(3))),
                  .rung = find_rung(ladder, options.text("rung")).value_or(kWholeStream),
                  .by_http = options.number("mesh", 1) == 0,
+                 .tab_links = static_cast<std::uint8_t>(options.number("links", kMostLinks)),
+                 .rtp_links = static_cast<std::uint8_t>(options.number("rtp_links", kMostLinks)),
                  .delay = options.number("delay_ms") * 1ms,
                  .viewing = {.played = options.number("played_ms") * 1ms,
                              .stalled = options.number("stalled_ms") * 1ms,

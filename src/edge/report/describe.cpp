@@ -52,6 +52,7 @@ json describe(const Headcount& heads) {
           {"away", heads.away},
           {"unmeasured", heads.unmeasured},
           {"by_http", heads.outside_mesh()},
+          {"rtp_share", share(heads.rtp_links, heads.tab_links)},
           {"on_time", heads.playing + heads.stalled > 0 ? rounded(heads.on_time_share()) : json()},
           {"devices", devices}};
 }

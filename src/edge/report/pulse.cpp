@@ -52,6 +52,8 @@ Vitals Pulse::vitals() const {
            {"audience_viewers", "Viewers in the meshes.", heads_.viewers() - heads_.outside_mesh()},
            {"audience_http_viewers", "Viewers outside the meshes, by HTTP.", heads_.outside_mesh()},
            {"audience_browser_viewers", "Viewers that run in a browser.", heads_.browsers()},
+           {"audience_browser_links", "Links from one browser to another.", heads_.tab_links},
+           {"audience_rtp_links", "Those of them that go by RTP.", heads_.rtp_links},
            {"audience_playing_viewers", "Viewers that have a picture.", heads_.playing},
            {"audience_stalled_viewers", "Viewers that have had a picture, and lack it now.", heads_.stalled},
            {"audience_joining_viewers", "Viewers that have had no picture yet.", heads_.joining},

@@ -111,6 +111,8 @@ void Tally::count(Site& site, const ViewerReport& report, int sign) {
   *states[static_cast<std::size_t>(report.state)] += sign;
   heads.devices[static_cast<std::size_t>(report.device)] += sign;
   heads.by_http += sign * int{report.by_http};
+  heads.tab_links += sign * report.tab_links;
+  heads.rtp_links += sign * std::min(report.rtp_links, report.tab_links);
   if (report.state == State::kAway) return;
 
   const std::int64_t on_time_ppm = std::lround(std::clamp(report.on_time, 0.0, 1.0) * Headcount::kMillion);

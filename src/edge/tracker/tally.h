@@ -14,6 +14,8 @@ struct ViewerReport {
   Device device = Device::kComputer;
   Rung rung = kWholeStream;
   bool by_http = false;
+  std::uint8_t tab_links = 0;
+  std::uint8_t rtp_links = 0;
   double on_time = 1;             // The share of its last seconds with video.
   std::optional<Duration> start;  // From the click to the first picture.
   Duration delay{};

@@ -6,7 +6,16 @@ namespace {
 
 Reply answer_page(const Snapshot& now) { return answer(describe_page(now)); }
 
-Reply answer_delivery(const Snapshot& now) { return answer({{kMeshPercent, now.page.mesh_percent}}); }
+Reply answer_delivery(const Snapshot& now) {
+  return answer({{kMeshPercent, now.page.mesh_percent}, {kBrowserRtp, now.page.browser_rtp}});
+}
+
+auto setting(const Values& values) {
+  return [values](Settings& settings) {
+    for (const auto& [name, value] : values) settings.set_value(name, value, wall_clock());
+    return Outcome<>{};
+  };
+}
 
 http::Response change_poster(const Call& call, const SharedPoster& poster) {
   const auto edit = [poster](Settings& settings) {
@@ -31,23 +40,15 @@ Reply get_page(const Call& call) { return read_settings(call, answer_page); }
 
 Reply change_page(const Call& call) {
   return parse_page(call.request.body).map([&](const Values& values) {
-    const auto edit = [values](Settings& settings) {
-      for (const auto& [name, value] : values) settings.set_value(name, value, wall_clock());
-      return Outcome<>{};
-    };
-    return change(call, edit, answer_page);
+    return change(call, setting(values), answer_page);
   });
 }
 
 Reply get_delivery(const Call& call) { return read_settings(call, answer_delivery); }
 
 Reply change_delivery(const Call& call) {
-  return parse_mesh_percent(call.request.body).map([&](int percent) {
-    const auto edit = [percent](Settings& settings) {
-      settings.set_value(kMeshPercent, std::to_string(percent), wall_clock());
-      return Outcome<>{};
-    };
-    return change(call, edit, answer_delivery);
+  return parse_delivery(call.request.body).map([&](const Values& values) {
+    return change(call, setting(values), answer_delivery);
   });
 }
 

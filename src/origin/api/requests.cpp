@@ -134,12 +134,19 @@ Outcome<Values> parse_page(std::string_view body) {
   });
 }
 
-Outcome<int> parse_mesh_percent(std::string_view body) {
-  return parse_object(body, {kMeshPercent}).and_then([](json object) -> Outcome<int> {
-    const json& percent = object[kMeshPercent];
-    if (!percent.is_number_unsigned() || percent.get<std::uint64_t>() > 100)
-      return invalid("'mesh_percent' is required, as a whole number from 0 to 100");
-    return percent.get<int>();
+Outcome<Values> parse_delivery(std::string_view body) {
+  return parse_object(body, {kMeshPercent, kBrowserRtp}).and_then([](const json& object) -> Outcome<Values> {
+    if (object.empty()) return invalid("'mesh_percent' or 'browser_rtp' is required");
+    Values values;
+    for (const auto& member : object.items()) {
+      const json& value = member.value();
+      if (member.key() == kMeshPercent && (!value.is_number_unsigned() || value.get<std::uint64_t>() > 100))
+        return invalid("'mesh_percent' is a whole number from 0 to 100");
+      if (member.key() == kBrowserRtp && !value.is_boolean())
+        return invalid("'browser_rtp' is true or false");
+      values[member.key()] = value.dump();
+    }
+    return values;
   });
 }
 

@@ -26,7 +26,7 @@ struct WebhookUrl {
 // These take a request's body.
 Outcome<> parse_nothing(std::string_view body);
 Outcome<Values> parse_page(std::string_view body);
-Outcome<int> parse_mesh_percent(std::string_view body);
+Outcome<Values> parse_delivery(std::string_view body);
 Outcome<SharedPoster> parse_poster(std::string_view body);
 Outcome<std::string> parse_stream_key(std::string_view body);
 Outcome<bool> parse_drained(std::string_view body);

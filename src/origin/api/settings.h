@@ -19,6 +19,7 @@ inline constexpr const char* kTitle = "title";
 inline constexpr const char* kStartsAt = "starts_at";
 inline constexpr const char* kPoster = "poster";  // Its SHA-256, or empty.
 inline constexpr const char* kMeshPercent = "mesh_percent";
+inline constexpr const char* kBrowserRtp = "browser_rtp";
 inline constexpr const char* kStreamKey = "stream_key";
 
 // Orders the changes of one setting: microseconds of the wall clock, but always above the stamp that it

@@ -214,6 +214,7 @@ void SettingsStore::publish(const Settings& settings) {
                 .current_at = current_at_};
   const std::string& percent = values[kMeshPercent];
   std::from_chars(percent.data(), percent.data() + percent.size(), next.page.mesh_percent);
+  next.page.browser_rtp = values[kBrowserRtp] != "false";
   next.page.is_carried = config_.page.is_carried;
   {
     const std::scoped_lock lock{mutex_};

@@ -83,13 +83,16 @@ struct Headcount {
   std::int64_t votes = 0;
   std::int64_t playing_votes = 0;
   std::int64_t on_time_votes = 0;
+  std::int64_t tab_links = 0;  // From one browser to another.
+  std::int64_t rtp_links = 0;  // Those of them that can go by RTP now.
   std::array<std::int64_t, kDeviceNames.size()> devices{};
   std::array<std::int64_t, kMaxRungs + 1> rungs{};  // Of those who play or stall.
 
   static constexpr std::array kCounts{
-      &Headcount::joining,    &Headcount::playing,       &Headcount::stalled,      &Headcount::away,
-      &Headcount::unmeasured, &Headcount::by_http,       &Headcount::troubled,     &Headcount::on_time_ppm,
-      &Headcount::votes,      &Headcount::playing_votes, &Headcount::on_time_votes};
+      &Headcount::joining,    &Headcount::playing,       &Headcount::stalled,       &Headcount::away,
+      &Headcount::unmeasured, &Headcount::by_http,       &Headcount::troubled,      &Headcount::on_time_ppm,
+      &Headcount::votes,      &Headcount::playing_votes, &Headcount::on_time_votes, &Headcount::tab_links,
+      &Headcount::rtp_links};
   Headcount& operator+=(const Headcount& more);
 
   [[nodiscard]] std::int64_t due() const { return joining + playing + stalled; }
