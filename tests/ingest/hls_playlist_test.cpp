@@ -129,7 +129,7 @@ TEST_F(HlsCursor, KnowsARestartWithTheSameNamesOrTheSameNumbers) {
 }
 
 TEST_F(HlsCursor, GoesByNamesWhereEveryPlaylistIsNumberedFromZero) {
-  EXPECT_EQ(poll(0, "abc"), "c");
+  EXPECT_EQ(poll(0, "abc"), "abc");
   EXPECT_EQ(poll(0, "bcd"), "d");
   EXPECT_THAT(poll(0, "abc"), IsEmpty());
   EXPECT_EQ(poll(0, "def"), "ef");

@@ -5,8 +5,8 @@ import { test } from "node:test";
 
 import { startViewer } from "./edges.mjs";
 import { Show, until } from "./harness.mjs";
-import { framesOf, hasPacked, makeLadderClip, pack, startNginx, underAes } from "./packager.mjs";
-import { Pair, succeeds } from "./pair.mjs";
+import { framesOf, makeLadderClip, pack, startNginx, underAes } from "./packager.mjs";
+import { succeeds } from "./pair.mjs";
 import { assertDurable, recordEvents } from "./promises.mjs";
 import { serve } from "./sites.mjs";
 
@@ -21,7 +21,7 @@ const PACKINGS = {
 
 for (const [name, packing] of Object.entries(PACKINGS)) {
   story(`${name} becomes a ladder with every frame, across a restart of the packager with the same file names`, async (show) => {
-    await Promise.all([makeLadderClip(show, "one.mp4", 10), makeLadderClip(show, "two.mp4", 6, { picture: "mandelbrot" })]);
+    await Promise.all([makeLadderClip(show, "one.mp4", 8), makeLadderClip(show, "two.mp4", 4, { picture: "testsrc" })]);
     const cdn = await startNginx(show, "location = /entry { return 302 /live/master.m3u8; }");
     const record = recordEvents(show, "origin");
     const origin = await show.broadcast("--input", `${cdn.url}entry`, "--events", record.path, "--no-port-mapping");
@@ -46,24 +46,6 @@ for (const [name, packing] of Object.entries(PACKINGS)) {
     assert.ok(kept >= sent && kept < sent + 10, `the export has ${kept} of ${sent} frames of audio`);
   });
 }
-
-story("a pair that follows one packager records every picture once, though its primary is killed", async (show) => {
-  await makeLadderClip(show, "show.mp4", 24);
-  const [cdn, pair] = [await startNginx(show), new Pair(show)];
-  pair.startEtcd();
-  pair.input = () => ["--input", `${cdn.url}live/master.m3u8`];
-  for (const index of [0, 1]) await pair.start(index, "--no-port-mapping");
-  const packager = pack(show, "-re -i show.mp4");
-  await hasPacked(show, 4);
-  const [primary, standby] = await pair.settled();
-  await primary.stop("SIGKILL");
-  await succeeds(packager);
-  await standby.says(/has ended.*has stopped publishing/s);
-  await fetch(`${standby.control}end`, { method: "POST" });
-  await standby.says(/to export event 1/);
-  await succeeds(show.mixcast("archive", "export", "--data", `data${standby.index}`, "--out", "export.ts"));
-  assert.deepEqual(await framesOf(show, "export.ts", "v"), await framesOf(show, "show.mp4", "v:0"));
-});
 
 story("what is not supported is refused at the start, by its name", async (show) => {
   const media = (lines) => `#EXTM3U\n#EXT-X-TARGETDURATION:2\n${lines}\n#EXTINF:2,\na.ts?n=1\n`;

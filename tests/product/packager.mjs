@@ -29,7 +29,7 @@ export async function startNginx(show, places = "") {
 // Two qualities with a keyframe each second, and audio.
 export async function makeLadderClip(show, name, seconds, { picture = "testsrc2", options = "-b:v:0 500k" } = {}) {
   const sources = `-f lavfi -i ${picture}=size=480x270:rate=30 -f lavfi -i anoisesrc=r=48000:a=0.1 -map 0:v -map 0:v -map 1:a -s:v:1 320x180`;
-  const encoder = show.ffmpeg(`${sources} -t ${seconds} -pix_fmt yuv420p -c:v libx264 -preset veryfast -g 30 -sc_threshold 0 -b:v:1 200k -c:a aac -b:a 48k ${options} ${name}`);
+  const encoder = show.ffmpeg(`${sources} -t ${seconds} -pix_fmt yuv420p -c:v libx264 -preset veryfast -threads 1 -g 30 -sc_threshold 0 -b:v:1 200k -c:a aac -b:a 48k ${options} ${name}`);
   if ((await encoder.exited) !== 0) throw new Error(encoder.err);
 }
 

@@ -4,6 +4,7 @@ namespace mixcast::ingest::hls {
 namespace {
 
 constexpr std::size_t kNamesKept = 8;
+constexpr std::size_t kJustBegun = 3;  // Segments.
 
 std::string name_of(const Entry& entry) { return entry.media.name(); }
 
@@ -15,7 +16,7 @@ Cursor::News Cursor::review(Instant now, const Playlist& playlist) {
   if (entries.empty()) return {};
   const std::int64_t first = entries.front().sequence;
   if (!next_) {
-    next_ = entries.back().sequence;
+    next_ = first <= 1 && entries.size() <= kJustBegun ? first : entries.back().sequence;
     window_start_ = first;
     if (!takes_newest_ || playlist.has_ended) pass(entries.back());
   }

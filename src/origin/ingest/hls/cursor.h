@@ -21,7 +21,7 @@ class Cursor {
     std::int64_t missed = 0;  // Segments that have left the playlist unseen, or numbers that were skipped.
   };
 
-  // It begins with the newest segment, or else with the one after that.
+  // It begins with the newest segment, or the first of a packager that has just begun. Or else with the next.
   explicit Cursor(bool takes_newest) : takes_newest_(takes_newest) {}
 
   // What is listed after our place. A restart or a miss is told once.

@@ -19,7 +19,7 @@ struct Download {
   std::string address;    // Its URL without the query, and then its name.
   Bytes bytes;            // The packager's if it is carried, and else MPEG-TS in the clear.
   Duration duration{};
-  Duration target{};       // The longest that its playlist allows.
+  Duration target{};       // The longest that any track's playlist allows.
   Duration behind{};       // How long the segments after it play, which are listed already.
   std::size_t listed = 0;  // How many segments its playlist has, up to this one.
   bool is_discontinuous = false;

@@ -111,6 +111,7 @@ class Follower::TrackFollower {
       return began + (failures_ > 1 ? kIdlePeriod : kPollPeriod);
     }
     failures_ = 0;
+    owner_.note_target(playlist->target);
     Cursor::News news = cursor_.review(began, *playlist);
     if (news.has_restarted || news.missed > 0) {
       note_break(news);
@@ -182,7 +183,7 @@ class Follower::TrackFollower {
           const std::string name = entry.media.name();
           const std::string address =
               http::public_part(http::resolve_url(base_, entry.media.uri).value_or("")) + name;
-          return Download{track_, name, address, std::move(bytes), entry.duration, target};
+          return Download{track_, name, address, std::move(bytes), entry.duration};
         });
   }
 
@@ -256,9 +257,15 @@ bool Follower::has_ended() {
   return downloads_.empty() && std::ranges::count(ended_, false) == 0;
 }
 
+void Follower::note_target(Duration target) {
+  const std::lock_guard lock{mutex_};
+  longest_target_ = std::max(longest_target_, target);
+}
+
 void Follower::add(Download download, const std::stop_token& stop) {
   std::unique_lock lock{mutex_};
   changed_.wait(lock, stop, [&] { return downloads_.size() < kMostWaiting; });
+  download.target = longest_target_;
   downloads_.push_back(std::move(download));
   changed_.notify_all();
 }

@@ -44,15 +44,17 @@ class Follower {
  private:
   class TrackFollower;
 
+  void note_target(Duration target);
   void add(Download download, const std::stop_token& stop);
 
   const Site site_;
   const Lineup lineup_;
   std::atomic<bool> is_outdated_ = false;
-  std::mutex mutex_;  // For the next three.
+  std::mutex mutex_;  // For the next four.
   std::condition_variable_any changed_;
   std::deque<Download> downloads_;
   std::vector<bool> ended_;
+  Duration longest_target_{};
   std::vector<std::jthread> threads_;
 };
 

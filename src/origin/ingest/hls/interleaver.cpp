@@ -9,6 +9,11 @@ constexpr int kFirstSharedPid = 0x200;
 constexpr int kPidsOfATrack = 32;        // Half for audio, and half for data.
 constexpr Duration kLeadOfAudio = 50ms;  // So it rides with the picture before it.
 constexpr Duration kMostSkew = 4s;       // Of a frame beyond its segment.
+constexpr Duration kUneven = 200ms;      // The tracks' segments do not end at quite the same moment.
+// Without the highest variant or the default audio, every rung lacks something. Any other costs only its own
+// viewers.
+constexpr Duration kPatienceForMain = 10s;
+constexpr Duration kPatienceForOthers = 1s;
 constexpr Duration kMostHeld = 3min;
 constexpr std::uint8_t kLanguageTag = 0x0a;
 
@@ -57,6 +62,8 @@ Result<> Interleaver::add(Instant now, Download download) {
       std::ranges::min_element(frames, {}, [](const Frame& frame) { return frame.stream.kind(); });
   if (first == frames.end() || first->stream.kind() == Kind::kOther) return {};
   const Timetable::Anchor anchor = timetable_.place(now, download, first->unit.dts);
+  heard_[download.track] = now;
+  if (frames_.empty()) flows_since_ = now;
   Instant due = anchor.at;
   for (Frame& frame : frames) {
     // Data goes where it stood, since its timestamps may lie anywhere.
@@ -74,7 +81,23 @@ Result<> Interleaver::add(Instant now, Download download) {
 }
 
 bool Interleaver::is_full() const {
-  return !is_empty() && frames_.rbegin()->first.first - next_wakeup() > kMostHeld;
+  return !is_empty() && frames_.rbegin()->first.first - frames_.begin()->first.first > kMostHeld;
+}
+
+Instant Interleaver::next_wakeup() const {
+  if (frames_.empty()) return kNever;
+  const Instant due = frames_.begin()->first.first;
+  Instant wakeup = due;
+  for (std::size_t track = 0; track < lineup_.tracks.size(); ++track) {
+    const Instant end = timetable_.end_of(track).value_or(kLongAgo);
+    if (due < end + kUneven) continue;
+    const bool is_main =
+        track == 0 || (!lineup_.tracks[track].is_variant() && lineup_.tracks[track - 1].is_variant());
+    const Instant heard = is_main && heard_.contains(track) ? heard_.at(track) : kLongAgo;
+    wakeup = std::max(wakeup, std::max({end, heard, flows_since_ + Timetable::kReserve}) +
+                                  (is_main ? kPatienceForMain : kPatienceForOthers));
+  }
+  return wakeup;
 }
 
 Bytes Interleaver::poll(Instant now) {

@@ -8,6 +8,8 @@ namespace mixcast::ingest::hls {
 
 // Makes an encoder's ladder of a lineup's segments. Every frame keeps its bytes and its timestamps. A stream
 // is known by its kind and place, since an ad has other PIDs than the show.
+//
+// Frames go out in the order of their times, so all wait for a track that is late, but only for a while.
 class Interleaver final : public Muxer {
  public:
   explicit Interleaver(Lineup lineup)
@@ -15,9 +17,7 @@ class Interleaver final : public Muxer {
 
   Result<> add(Instant now, Download download) override;
   [[nodiscard]] Bytes poll(Instant now) override;
-  [[nodiscard]] Instant next_wakeup() const override {
-    return frames_.empty() ? kNever : frames_.begin()->first.first;
-  }
+  [[nodiscard]] Instant next_wakeup() const override;
   [[nodiscard]] bool is_empty() const override { return frames_.empty(); }
   [[nodiscard]] bool is_full() const override;
 
@@ -38,6 +38,8 @@ class Interleaver final : public Muxer {
   Timetable timetable_;
   std::vector<StreamReader> readers_;                     // By track.
   std::multimap<std::pair<Instant, int>, Frame> frames_;  // By when they are due, and PID.
+  std::map<std::size_t, Instant> heard_;                  // When each track last had a segment.
+  Instant flows_since_ = kLongAgo;                        // When a segment last found no frames waiting.
   std::map<int, Instant> latest_;                         // Of each PID.
 };
 

@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::size_t kAnchorsKept = 4;
 constexpr Duration kPlay = 1s;              // Between a playlist's durations and its timestamps.
+constexpr Duration kLatestFirst = 1min;     // By which a track may begin behind the others.
 constexpr Duration kLeastBuffered = 300ms;  // Viewers ride out a segment that is so late.
 
 }  // namespace
@@ -15,15 +16,22 @@ Instant Timetable::Anchor::due(std::int64_t other) const {
   return at + Duration{1s} * ticks_between(dts, other) / kTsTicksPerSecond;
 }
 
+std::optional<Instant> Timetable::end_of(std::size_t track) const {
+  return ends_.contains(track) ? std::optional{ends_.at(track)} : std::nullopt;
+}
+
 Timetable::Anchor Timetable::place(Instant now, const Download& download, std::int64_t first_dts) {
   // The next segment may be of the longest kind, and comes only once it is whole.
   const Instant fresh =
       now + kReserve + std::max(download.target - download.duration, Duration{}) - download.behind;
   const bool is_first = !ends_.contains(download.track);
-  const Instant end = is_first ? fresh - 2 * download.target : ends_[download.track];
+  const Instant end = is_first ? fresh - kLatestFirst : ends_[download.track];
   const Instant latest = std::max(end, now + kReserve + (is_first ? 2 : 1) * download.target) + kPlay;
-  // One track that is late must not hold up the others, which have been on time.
-  const bool others_play = std::ranges::any_of(ends_, [&](const auto& each) { return each.second > now; });
+  // A track that is behind the others keeps to their anchor. Only the foremost shows that the packager has
+  // lost time.
+  const bool others_play = std::ranges::any_of(ends_, [&](const auto& each) {
+    return each.first != download.track && each.second > std::min(now, end + kPlay);
+  });
   const auto is_in_time = [&](Instant due) {
     return others_play || due + download.behind > now - kLeastBuffered;
   };

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <optional>
 
 #include "origin/ingest/hls/download.h"
 
@@ -28,6 +29,8 @@ class Timetable {
 
   // `first_dts` is that of the segment's main stream.
   [[nodiscard]] Anchor place(Instant now, const Download& download, std::int64_t first_dts);
+  // When that track's segments run out, if it has had any.
+  [[nodiscard]] std::optional<Instant> end_of(std::size_t track) const;
 
  private:
   std::deque<Anchor> anchors_;           // The newest first.
