@@ -19,6 +19,9 @@ Result<std::vector<Address>> lay_out(const Scenario& scenario, const std::vector
       machines.standby.empty() != (scenario.origin.standbys == 0))
     return fail("the scenario has {} edges and {} standbys", edge_starts(scenario).size(),
                 scenario.origin.standbys);
+  for (const ViewerClass& kind : scenario.audience.classes) {
+    if (kind.lan.kind != LanKind::kNone) return fail("a LAN runs only on one machine");
+  }
   if (hosts.size() > kMaxHosts) return fail("{} hosts are more than there are ports", hosts.size());
 
   std::vector<std::string> ips{machines.origin};

@@ -32,7 +32,7 @@ Ports AddressPlan::ports_of(HostId host) const {
 Endpoint AddressPlan::inside(Endpoint outside) const {
   const Endpoint nobody{-1, outside.port};
   if (outside.host < 0 || outside.host >= std::ssize(address_of_)) return nobody;
-  if (shared_.empty()) return outside;
+  if (shared_.empty() || outside.is_private) return outside;
   const auto found = shared_.find(outside.host);
   if (found == shared_.end()) return address_of_[outside.host] == outside.host ? outside : nobody;
   if (outside.port < kFirstSharedPort) return nobody;

@@ -16,7 +16,7 @@ class AddressPlan {
   [[nodiscard]] Ports ports_of(HostId host) const;
   // Where others see a host's port.
   [[nodiscard]] Endpoint outside(Endpoint inside) const {
-    return shared_.empty() ? inside : Endpoint{address_of_[inside.host], inside.port};
+    return shared_.empty() || inside.is_private ? inside : Endpoint{address_of_[inside.host], inside.port};
   }
   // The reverse. The host is -1 if there is none.
   [[nodiscard]] Endpoint inside(Endpoint outside) const;

@@ -10,10 +10,11 @@ namespace mixcast::lab {
 inline constexpr std::uint16_t kListenPort = 7000;
 inline constexpr Duration kNatIdleLimit = 30s;
 
-// A host's public side.
+// A host's public side, or the address that it has inside its LAN.
 struct Endpoint {
   HostId host = 0;
   std::uint16_t port = kListenPort;
+  bool is_private = false;
 
   bool operator==(const Endpoint&) const = default;
 };

@@ -13,6 +13,7 @@ constexpr Duration kReorderHold = 10ms;
 
 Network::Network(const Scenario& scenario, const std::vector<Host>& hosts)
     : addresses_(hosts),
+      sites_(scenario, hosts),
       region_rtt_(scenario.network.region_rtt),
       hiccup_(scenario.network.hiccup),
       hiccup_every_(std::max<Duration>(scenario.network.hiccup_every, 1ms)) {
@@ -43,17 +44,54 @@ Sent Network::send(Duration now, HostId from, Endpoint to, int ip_bytes) {
   line.sent.add(now, ip_bytes);
   if (line.cut) return {};
   if (line.hiccups_in_step && now > hiccup_) now += std::max<Duration>(hiccup_ - now % hiccup_every_, 0ms);
-  const std::uint16_t port = line.nat.send(now, to);
+  const std::uint16_t port = to.is_private ? kListenPort : line.nat.send(now, to);
   const auto passage = line.hiccups.push(line.uplink, now, ip_bytes);
   if (!passage) return {};
   if (line.loss.drops(line.random) || to.host < 0 || to.host >= host_count())
     return {.waited = passage->waited};
-  const bool hairpin = to.host != from && addresses_.outside({from}).host == addresses_.outside(to).host;
-  if (hairpin) return {.waited = passage->waited};
-  const Duration arrives = disturb(passage->leaves, from, to.host) + path_delay(from, to.host);
-  return {.waited = passage->waited,
-          .flight = Flight{
-              .arrives = arrives, .from{from, port}, .to = to, .ip_bytes = ip_bytes, .side = line.side}};
+  const bool stays_inside =
+      to.is_private || (to.host != from && addresses_.outside({from}).host == addresses_.outside(to).host);
+  if (stays_inside && !sites_.connects(from, to.host, to.is_private)) return {.waited = passage->waited};
+  Flight flight{.arrives = disturb(passage->leaves, from, to.host),
+                .from{from, port, to.is_private},
+                .to = to,
+                .ip_bytes = ip_bytes,
+                .side = line.side};
+  route(flight, stays_inside);
+  return {.waited = passage->waited, .flight = flight};
+}
+
+void Network::route(Flight& flight, bool stays_inside) const {
+  flight.arrives += access(flight.from.host);
+  if (stays_inside) {
+    flight.arrives += kLanDelay + access(flight.to.host);
+  } else if (sites_.holds(flight.from.host)) {
+    flight.arrives += kLanDelay;
+    flight.leg = Leg::kToSendersRouter;
+  } else {
+    cross_core(flight);
+  }
+}
+
+void Network::cross_core(Flight& flight) const {
+  flight.arrives += core_delay(flight.from.host, flight.to.host);
+  flight.leg = sites_.holds(flight.to.host) ? Leg::kToReceiversRouter : Leg::kToReceiver;
+  if (flight.leg == Leg::kToReceiver) flight.arrives += access(flight.to.host);
+}
+
+bool Network::cross_shared_line(Flight& flight) {
+  const bool leaves_site = flight.leg == Leg::kToSendersRouter;
+  const auto crossed = leaves_site ? sites_.carry_out(flight.arrives, flight.from.host, flight.ip_bytes)
+                                   : sites_.carry_in(flight.arrives, flight.to.host, flight.ip_bytes);
+  if (!crossed) return false;
+  flight.arrives = *crossed;
+  if (leaves_site) {
+    cross_core(flight);
+  } else {
+    flight.arrives += kLanDelay + access(flight.to.host);
+    flight.leg = Leg::kToReceiver;
+  }
+  return true;
 }
 
 std::optional<Duration> Network::receive(const Flight& flight) {
@@ -65,7 +103,8 @@ std::optional<Duration> Network::receive(const Flight& flight) {
     if (!passage) return std::nullopt;
     delivered = passage->leaves;
   }
-  if (!line.nat.admits(flight.arrives, flight.from, flight.to.port)) return std::nullopt;
+  if (!flight.to.is_private && !line.nat.admits(flight.arrives, flight.from, flight.to.port))
+    return std::nullopt;
   if (flight.from.host == kOriginHost) line.from_origin.add(flight.arrives, flight.ip_bytes);
   return delivered;
 }
@@ -77,7 +116,7 @@ void Network::apply(const Step& step) {
       line.cut = true;
       break;
     case Step::kPartition:
-      line.side = step.side;
+      line.side = static_cast<std::int16_t>(step.side);
       break;
     case Step::kReconnect:
       line.cut = false;
@@ -101,7 +140,7 @@ void Network::apply(const Step& step) {
 }
 
 Duration Network::least_delay() const {
-  Duration least = Duration::max();
+  Duration least = sites_.empty() ? Duration::max() : kLanDelay;
   for (const auto& row : region_rtt_) least = std::min(least, std::ranges::min(row) / 2);
   return least;
 }
@@ -125,9 +164,11 @@ Duration Network::disturb(Duration leaves, HostId from, HostId to) {
 }
 
 Duration Network::path_delay(HostId from, HostId to) const {
-  const Place a = places_[from];
-  const Place b = places_[to];
-  return region_rtt_[a.region][b.region] / 2 + Duration{a.access_us + b.access_us};
+  return access(from) + core_delay(from, to) + access(to);
+}
+
+Duration Network::core_delay(HostId from, HostId to) const {
+  return region_rtt_[places_[from].region][places_[to].region] / 2;
 }
 
 }  // namespace mixcast::lab

@@ -4,6 +4,7 @@
 
 #include "lab/record/facts.h"
 #include "lab/record/publications.h"
+#include "lab/record/site_traffic.h"
 #include "lab/record/tally.h"
 
 namespace mixcast::lab {
@@ -54,6 +55,7 @@ struct Record {
   std::vector<ArchiveListing> archives;
   std::vector<std::string> archive_faults;  // Of an origin and its standby.
   std::vector<TakeoverCost> takeovers;
+  std::vector<SiteTraffic> sites;
   std::optional<ProcessUsage> usage;
   std::vector<std::pair<std::string, double>> driver_figures;  // About the run itself, such as wall_s.
   std::vector<std::string> warnings;                           // Printed with the verdict.

@@ -6,6 +6,7 @@
 #include "lab/check/room.h"
 #include "lab/report/details.h"
 #include "lab/report/experience.h"
+#include "lab/report/sites.h"
 
 namespace mixcast::lab {
 namespace {
@@ -160,6 +161,7 @@ Json make_report(const Record& record, const Tally& tally) {
                                {"overbooked_uplink", total[Count::kOverbooked]},
                                {"underrated_uplink", total[Count::kUnderrated]}};
   report.update(costs(tally, total));
+  if (!record.sites.empty()) report["sites"] = site_figures(record);
   report.update(uplinks(tally.uplink_estimate));
   report.update(from_driver(record));
   report.update(details(record.facts, tally));

@@ -86,6 +86,21 @@ std::string cost_lines(const Json& r) {
   return lines + "\n";
 }
 
+std::string site_lines(const Json& r) {
+  constexpr int kShownSites = 8;
+  const auto copies = [](const Json& line) {
+    return fmt::format("{:.1f} (peak {:.1f}, dropped {})", line["copies"].get<double>(),
+                       line["peak_copies"].get<double>(), percent(line["dropped_share"]));
+  };
+  std::string lines;
+  for (int shown = 0; const Json& site : r.value("sites", Json::array())) {
+    if (++shown > kShownSites) break;
+    lines += fmt::format("  site        {}, {} viewers  copies in {}  out {}\n", text(site["class"]),
+                         text(site["viewers"]), copies(site["in"]), copies(site["out"]));
+  }
+  return lines;
+}
+
 std::string takeover_lines(const Json& r) {
   std::string lines;
   for (const Json& each : r.value("takeovers", Json::array())) {
@@ -124,8 +139,8 @@ std::string outcome(const Json& r) {
 
 std::string make_verdict(const Json& report) {
   return heading(report) + decode_lines(report) + picture_lines(report) + experience_lines(report) +
-         playback_lines(report) + cost_lines(report) + takeover_lines(report) + trouble_lines(report) +
-         outcome(report);
+         playback_lines(report) + cost_lines(report) + site_lines(report) + takeover_lines(report) +
+         trouble_lines(report) + outcome(report);
 }
 
 }  // namespace mixcast::lab

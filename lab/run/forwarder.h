@@ -21,6 +21,7 @@ class Forwarder final : public RecentTraffic {
  public:
   struct Outcome {
     Traffic traffic;
+    std::vector<SiteTraffic> sites;
     // The forwarder's own error: the most that a packet can have lain unread, and how late it was delivered.
     Histogram unread{100us, 1s};
     Histogram late{100us, 1s};
@@ -68,6 +69,7 @@ class Forwarder final : public RecentTraffic {
   void read_tunnel(Worker& worker);
   void hand_over(const Parcel& parcel);
   void land_flights(Worker& worker);
+  [[nodiscard]] bool cross_shared_line(Flight& flight);
   void deliver(Worker& worker);
   void count_coded(Worker& worker, Duration now, HostId host, HostId other, const IpPacket& packet);
   [[nodiscard]] TcpNat::Flow find_receiver(const Endpoint& outside, bool is_tcp);
@@ -78,6 +80,7 @@ class Forwarder final : public RecentTraffic {
   RunClock clock_;
   Tunnel* tunnel_;
   Network network_;
+  std::mutex shared_lines_mutex_;
   TcpNat tcp_nat_;
   HostId first_viewer_;
   int least_coded_bytes_;

@@ -48,6 +48,7 @@ std::string routing_script(int devices, int mtu) {
     script +=
         fmt::format("link set tun{0} mtu {2} txqueuelen 16384 up\nroute add default dev tun{0} table {1}\n",
                     device, 100 + device, mtu);
+    script += fmt::format("rule add pref 6 iif tun{} table local\n", device);  // From a host of the same LAN.
   }
   for (int block = 0; block < kBlocks; ++block) {
     script += fmt::format("rule add pref 10 from 10.1.{}.0/{} table {}\n", block_ip(block) >> 8 & 0xff,

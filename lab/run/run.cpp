@@ -116,6 +116,7 @@ Result<> run_in(const fs::path& work, const Scenario& scenario, const Options& o
     stage.close(timeline);
     const Forwarder::Outcome carried = forwarder.stop();
     record.tallies.front().traffic = carried.traffic;
+    record.sites = carried.sites;
     record.victims_left_out = timeline.left_out();
     note_machine(record, carried, stage.processes().viewer_core_wait());
   });

@@ -78,7 +78,7 @@ void draw_unsteadiness(const ViewerClass& kind, Random random, Host& host) {
   host.rtp = random.chance(kind.rtp);
 }
 
-// Each class fills one address after the other, in the order of arrival.
+// Each class fills one address after the other, in the order of arrival. A LAN lies in one region.
 void share_addresses(const Scenario& scenario, std::vector<Host>& hosts) {
   struct Filling {
     HostId address = 0;
@@ -87,10 +87,12 @@ void share_addresses(const Scenario& scenario, std::vector<Host>& hosts) {
   std::vector<Filling> classes(scenario.audience.classes.size());
   for (HostId id = first_viewer(scenario); id < std::ssize(hosts); ++id) {
     Filling& filling = classes[hosts[id].viewer_class];
-    if (filling.viewers++ % scenario.audience.classes[hosts[id].viewer_class].per_address == 0) {
+    const ViewerClass& kind = scenario.audience.classes[hosts[id].viewer_class];
+    if (filling.viewers++ % kind.per_address == 0) {
       filling.address = id;
     } else {
       hosts[id].shares_address_of = filling.address;
+      if (kind.lan.kind != LanKind::kNone) hosts[id].region = hosts[filling.address].region;
     }
   }
 }

@@ -103,6 +103,18 @@ void read_network(Section section, NetworkSpec& network) {
   }
 }
 
+void read_lan(Section& section, ViewerClass& kind) {
+  section.choose("lan", kind.lan.kind, kLanNames);
+  section.read("hairpin", kind.lan.hairpin);
+  section.read("line_upload_kbps", kind.lan.upload, kKbps);
+  section.read("line_download_kbps", kind.lan.download, kKbps);
+  section.read("line_queue_ms", kind.lan.queue, kMilliseconds);
+  for (const char* key : {"hairpin", "line_upload_kbps", "line_download_kbps", "line_queue_ms"}) {
+    if (kind.lan.kind == LanKind::kNone && section.has(key)) section.reject(key, "needs a lan");
+  }
+  if (kind.lan.kind != LanKind::kNone && kind.nat == NatKind::kNone) section.reject("lan", "needs a nat");
+}
+
 ViewerClass read_class(Section& section) {
   ViewerClass kind;
   section.read("name", kind.name);
@@ -127,6 +139,7 @@ ViewerClass read_class(Section& section) {
   section.choose("nat", kind.nat, kNatNames);
   section.choose("client", kind.client, kClientNames);
   section.choose("behavior", kind.behavior, kBehaviorNames);
+  read_lan(section, kind);
   section.reject_unknown_keys();
   return kind;
 }

@@ -62,6 +62,18 @@ inline constexpr std::array<std::string_view, 3> kClientNames{"native", "browser
 
 inline constexpr std::array<std::string_view, 3> kNatNames{"none", "port_restricted", "symmetric"};
 
+enum class LanKind { kNone, kOpen, kIsolated };
+inline constexpr std::array<std::string_view, 3> kLanNames{"none", "open", "isolated"};
+
+// What lies behind each public address of a class. The rates and the buffer are those of the shared line.
+struct LanSpec {
+  LanKind kind = LanKind::kNone;
+  bool hairpin = false;
+  Rate upload = Rate::kbps(1e6);
+  Rate download = Rate::kbps(1e6);
+  Duration queue = 100ms;
+};
+
 struct ViewerClass {
   std::string name = "home";
   double share = 1;
@@ -78,6 +90,7 @@ struct ViewerClass {
   Range<Duration> clock_skew;
   NatKind nat = NatKind::kNone;
   int per_address = 1;
+  LanSpec lan;
   Client client = Client::kNative;
   Behavior behavior = Behavior::kHonest;
   int max_height = 0;  // 0: no limit.

@@ -21,6 +21,7 @@ struct alignas(64) Desk {
   std::int64_t packets = 0;
 
   // Seen to between rounds.
+  Crate for_routers{};
   std::vector<HostId> exited{};
   std::string failure{};
 };

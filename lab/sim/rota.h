@@ -40,6 +40,9 @@ class Rota {
   [[nodiscard]] Duration step() const { return step_; }
   // No host is further behind a round than this.
   [[nodiscard]] Duration longest_window() const { return least_flight() + 2 * widest_margin_; }
+  // After this round, nothing that is still to be sent can be through its sender's access line and the core
+  // before this.
+  [[nodiscard]] Duration settled_after(Duration round) const { return round + step_ - widest_margin_; }
   // Shorter paths must be stretched to this.
   [[nodiscard]] Duration least_flight() const;
 

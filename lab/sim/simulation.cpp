@@ -55,6 +55,7 @@ void Simulation::inject(Step step) {
 Record& Simulation::finish() {
   for (Shard& shard : shards_) shard.finish(desks_.front(), now());
   world_.record.victims_left_out = timeline_.left_out();
+  world_.record.sites = world_.network.sites().traffic();
   return world_.record;
 }
 
@@ -77,6 +78,10 @@ void Simulation::schedule(const Step& step) {
 }
 
 Result<> Simulation::close_round() {
+  if (!world_.network.sites().empty()) {
+    for (Desk& desk : desks_) routers_.take(desk.for_routers);
+    routers_.run(rota_.settled_after(round_), rota_.least_flight(), world_.network, post_);
+  }
   post_.next_round();
   for (const Publication& publication : world_.just_published) world_.record.publications.add(publication);
   world_.just_published.clear();

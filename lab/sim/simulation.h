@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "lab/sim/crew.h"
+#include "lab/sim/routers.h"
 #include "lab/sim/shard.h"
 
 namespace mixcast::lab {
@@ -43,6 +44,7 @@ class Simulation {
   Rota rota_;
   int shards_each_;
   Post post_;
+  Routers routers_;
   std::vector<Desk> desks_;
   std::vector<Shard> shards_;
   Duration round_ = -kWarmUp;

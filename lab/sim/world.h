@@ -12,12 +12,16 @@
 
 namespace mixcast::lab {
 
-// Each host has a /24 of its own.
+// Each host has a /24 of its own, and a private address in 10.0.0.0/8.
 inline constexpr std::uint32_t kFirstIp = 0x0b000001;
+inline constexpr std::uint32_t kFirstPrivateIp = 0x0a000001;
 inline Address address_of(Endpoint endpoint) {
+  if (endpoint.is_private) return Address::v4(kFirstPrivateIp + endpoint.host, endpoint.port);
   return Address::v4(kFirstIp + (static_cast<std::uint32_t>(endpoint.host) << 8), endpoint.port);
 }
 inline Endpoint endpoint_of(const Address& address) {
+  if (address.is_v4() && address.v4_ip() >> 24 == kFirstPrivateIp >> 24)
+    return {static_cast<HostId>(address.v4_ip() - kFirstPrivateIp), address.port, true};
   const std::uint32_t offset = address.v4_ip() - kFirstIp;
   const bool exists = address.is_v4() && offset % 256 == 0;
   return {.host = exists ? static_cast<HostId>(offset >> 8) : -1, .port = address.port};

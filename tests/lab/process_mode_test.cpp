@@ -117,6 +117,17 @@ TEST_F(ProcessMode, ViewersBehindOneAddressReachTheOriginButNotEachOther) {
   EXPECT_EQ(report["neighbors_max"], 1);
 }
 
+TEST_F(ProcessMode, CountsWhatCrossesTheLineOfASite) {
+  const Json report = run(R"(
+    duration_s = 14
+    stream.bitrate_kbps = 1000
+    audience = {viewers = 3, ramp_s = 0, class = [{nat = "port_restricted", per_address = 3, lan = "isolated"}]})");
+
+  EXPECT_EQ(report["sites"][0]["viewers"], 3);
+  EXPECT_GT(report["sites"][0]["in"]["copies"], 1.5);
+  EXPECT_LT(report["sites"][0]["out"]["copies"], 1);
+}
+
 TEST_F(ProcessMode, LeavesNoProcessBehindWhenKilled) {
   constexpr std::size_t kHosts = 8;
   prctl(PR_SET_CHILD_SUBREAPER, 1);  // So that we can wait for the orphans.

@@ -16,6 +16,7 @@ Scenario scenario_of(const MeshSetup& setup) {
   rescale(scenario->stream.bitrate, scenario->origin.min_upload);
   for (ViewerClass& kind : scenario->audience.classes) {
     rescale(kind.upload.low, kind.upload.high, kind.download.low, kind.download.high);
+    rescale(kind.lan.upload, kind.lan.download);
   }
   return *scenario;
 }
