@@ -86,7 +86,7 @@ void Sctp::handle_init(Reader& in, const Send& send) {
 
   Packet init_ack{tag};
   Writer out = init_ack.add(kInitAck, 28);
-  for (const std::uint32_t word : {kOwnTag, kWindow, 1U << 16 | 1U /* streams each way */, Tsn{1},
+  for (const std::uint32_t word : {kOwnTag, kWindow, UINT32_MAX /* streams each way */, Tsn{1},
                                    std::uint32_t{kSupportsForwardTsn} << 16 | 4, kStateCookie << 16 | 8U, 0U})
     write_be32(out, word);
   send(init_ack.finish());
