@@ -56,7 +56,8 @@ async function assertExact(show, page) {
   const hashes = played.map((text) => createHash("sha256").update(text, "base64").digest("hex"));
   const lines = execFileSync(MIXCAST, ["archive", "list", "--data", show.data]).toString().trim().split("\n");
   const stored = lines.map((line) => JSON.parse(line).sha256);
-  const first = stored.indexOf(hashes[0]);
+  // A few segments have the same bytes as an earlier one.
+  const first = stored.findIndex((hash, i) => hash === hashes[0] && stored[i + 1] === hashes[1] && stored[i + 2] === hashes[2]);
   assert.deepEqual(hashes, stored.slice(first, first + 60));
 }
 
