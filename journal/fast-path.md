@@ -44,6 +44,11 @@ They add a wait to each hop, and a simulated crowd failed with them. So they are
 By `perf`, of a small relay's CPU 46% is the worker, 22% WebRTC's thread, and 24% the threads that talk to the network process. Our WebAssembly and JavaScript together are 19%.
 AES in JavaScript takes 38 µs a datagram, so 3 points of a core at 4 Mbit/s and 9 at 16. The bundled libsodium has no AES-GCM. Links between two browsers could use its ChaCha20 instead, which was not tried.
 
+## Not landed: packets within 1,200 bytes
+
+RTP's are. Servers still send a browser up to 1,480 bytes when rows are sealed, or when under 5% of the audience are browsers, and a tab's padding takes two packets.
+`unlanded/packets-within-1200-bytes.patch` cuts those up, and shortens the padding. With it one of ten phones missed 3 s in `Pages.OnAModestLineKeepToOneSource`, 75 s into the run. The cause was not traced.
+
 ## Not built: both address families
 
 A browser dials only the candidate at the address that the introducer has seen, since any other could be a third party's, who would get 4,500 bytes of checks for one short call.
