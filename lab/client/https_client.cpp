@@ -23,6 +23,7 @@ class HttpsClient::Connection {
     closed_ = ::bind(socket_.get(), &from.any, sizeof from.v4) != 0 ||
               (::connect(socket_.get(), &to.any, sizeof to.v4) != 0 && errno != EINPROGRESS);
     ssl_.reset(SSL_new(context), SSL_free);
+    SSL_set1_groups_list(ssl_.get(), "X25519:P-256");  // As browsers offer them.
     SSL_set_fd(ssl_.get(), socket_.get());
     SSL_set_read_ahead(ssl_.get(), 1);
     SSL_set_connect_state(ssl_.get());

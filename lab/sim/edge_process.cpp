@@ -104,7 +104,7 @@ class EdgeProcess final : public Process, private Node {
   }
 
   void trace(Instant now, const Coordinator::Survey& survey, const Coordinator::Plan& plan) const {
-    const auto& [stats, busy, time] = survey.shards.front();
+    const auto& [stats, busy, time, cpu] = survey.shards.front();
     MIXCAST_TRACE("edge.stats", {"viewers", stats.audience.viewers}, {"room", stats.room}, {"busy", busy},
                   {"lanes", stats.lanes}, {"udp_bytes", stats.bytes_sent},
                   {"committed_kbps", stats.committed}, {"streams", site_.stats(now).streams},

@@ -115,6 +115,7 @@ Result<> check_expiry(const std::vector<Stage>& stages) {
 }
 
 Result<> check_stages(EdgeFlags& flags) {
+  flags.config.shares_cores = usable_cores() < 2 * flags.config.shards;
   for (std::size_t index = 0; index < flags.links.size(); ++index) {
     if (auto added = add_stage(flags, index); !added)
       return flags.links.size() == 1 ? added : fail("link {}: {}", index + 1, added.error());

@@ -142,20 +142,23 @@ class EdgeHost {
     for (ShardThread& shard : shards_) survey_.shards.push_back(shard.status());
     if (site_) {
       const SiteStats stats = site_->stats();
+      const http::Load load = site_->load();
       survey_.http_viewers = stats.viewers;
       survey_.http_booked = stats.rate;
-      survey_.http_bytes = site_->load().bytes_sent - earlier_.load.bytes_sent;
+      survey_.http_bytes = load.bytes_sent - earlier_.load.bytes_sent;
       survey_.hls_bytes = stats.hls_bytes - earlier_.hls_bytes;
-      survey_.past_bytes = site_->load().bulk_bytes - earlier_.load.bulk_bytes;
+      survey_.past_bytes = load.bulk_bytes - earlier_.load.bulk_bytes;
       survey_.http_experience = stats.experience;
-      survey_.http_busy = site_->load().busy;
-      survey_.http_handshaking = survey_.http_busy - site_->load().serving;
+      survey_.http_busy = load.busy;
+      survey_.http_handshaking = load.busy - load.serving;
+      survey_.http_waiting = load.waiting;
     }
     Coordinator::Plan plan = coordinator_->update(now, survey_);
     plan.conditions.drained = draining;
     for (ShardThread& shard : shards_) shard.update(plan.conditions);
     if (!site_) return;
     site_->set_stream_bandwidth(plan.stream_bandwidth, plan.bandwidth_to_resume);
+    site_->set_busy_beside(plan.shard_cpu);
     tend_site(plan, coordinator_->live_sending());
     if (std::exchange(site_is_drained_, draining) != draining) draining ? site_->drain() : site_->resume();
   }

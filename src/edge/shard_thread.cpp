@@ -13,6 +13,12 @@ constexpr Duration kBusyMemory = 1s;
 // For a thread that is held up. Older ones could not be played any more.
 constexpr std::size_t kMaxWaitingSegments = 1024;
 
+Duration thread_cpu_time() {
+  timespec clock{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &clock);
+  return clock.tv_sec * 1s + clock.tv_nsec / 1000 * 1us;
+}
+
 }  // namespace
 
 ShardThread::ShardThread(UdpSocket socket, const ShardConfig& config)
@@ -66,11 +72,15 @@ void ShardThread::read_mail(Shard& shard, Duration slept) {
   if (mail.conditions) {
     const double elapsed = to_seconds(now - std::exchange(measured_, now));
     const double awake = elapsed - to_seconds(slept - std::exchange(slept_, slept));
-    busy_ += (awake - busy_ * elapsed) / std::max(elapsed, to_seconds(kBusyMemory));
+    const Duration ran = thread_cpu_time();
+    const double memory = std::max(elapsed, to_seconds(kBusyMemory));
+    busy_ += (awake - busy_ * elapsed) / memory;
+    cpu_ += (to_seconds(ran - std::exchange(ran_, ran)) - cpu_ * elapsed) / memory;
     mail.conditions->busy = busy_;
+    mail.conditions->busy_beside = not_waited_for(mail.conditions->busy_beside, busy_ - cpu_);
     shard.update(now, *mail.conditions);
     const std::scoped_lock relock{mutex_};
-    status_ = {shard.stats(), busy_, now};
+    status_ = {shard.stats(), busy_, now, cpu_};
   }
   for (const auto& [body, seal] : mail.segments) shard.add(now, *body, seal);
 }

@@ -38,7 +38,9 @@ class ShardThread {
   // Only its own thread has these.
   Instant measured_ = host_now();
   Duration slept_{};
+  Duration ran_{};
   double busy_ = 0;
+  double cpu_ = 0;
   std::jthread thread_;
 };
 

@@ -24,15 +24,45 @@ TEST(Coordinator, TheShardsLeaveRoomForWhatTheFeederSends) {
   EXPECT_NEAR(plan.conditions.streams.to_kbps(), kLent.to_kbps() / config.shards, 30);
 }
 
-TEST(Coordinator, TheHandshakesOfThoseWhoAreRefusedTakeNoRoomFromStreams) {
+// After a minute with 1 Gbit/s of streams.
+Coordinator::Plan plan_for(Coordinator::Survey survey, bool shares_cores = false) {
   Instant now{1h};
-  const EdgeConfig config{.uplink = Rate::kbps(10'000'000)};
+  const EdgeConfig config{.uplink = Rate::kbps(100'000'000), .shares_cores = shares_cores};
   const Viewer feeder{now, real_crypto(), {.trackers = {Address::v4(1, 1)}}, {}};
   Registration registration{real_crypto(), {}, config.credential, {}, {}};
   Coordinator coordinator{now, config, feeder, registration};
-  const Coordinator::Plan plan =
-      coordinator.update(now += 1s, {.http_bytes = 12'500'000, .http_busy = 0.9, .http_handshaking = 0.7});
-  EXPECT_NEAR(plan.stream_bandwidth.to_kbps(), 100'000 * Shard::kMostBusy / 0.2, 100);
+  survey.http_booked = Rate::kbps(1'000'000);
+  Coordinator::Plan plan;
+  for (int second = 0; second < 60; ++second) {
+    survey.http_bytes += survey.http_booked.bytes_in(1s);
+    plan = coordinator.update(now += 1s, survey);
+  }
+  return plan;
+}
+
+constexpr double kGigabitCost = 400 * CpuBudget::kHttpsCost;
+
+TEST(Coordinator, TheHandshakesOfThoseWhoAreRefusedTakeNoRoomFromStreams) {
+  const Coordinator::Plan plan = plan_for({.http_busy = kGigabitCost + 0.4, .http_handshaking = 0.4});
+  EXPECT_NEAR(plan.stream_bandwidth.to_kbps(), 1'000'000 * Shard::kMostBusy / kGigabitCost, 100);
+}
+
+TEST(Coordinator, AShardAndTheWebServerOnOneCoreHaveOneBudget) {
+  const Coordinator::Survey survey{.shards = {{.busy = 0.1, .cpu = 0.1}}, .http_busy = kGigabitCost};
+  const Coordinator::Plan shared = plan_for(survey, true);
+  EXPECT_NEAR(shared.stream_bandwidth.to_kbps(), 1'000'000 * (Shard::kMostBusy - 0.1) / kGigabitCost, 100);
+  EXPECT_NEAR(shared.conditions.busy_beside, kGigabitCost, 0.001);
+  EXPECT_EQ(plan_for(survey).conditions.busy_beside, 0);
+}
+
+TEST(Coordinator, AnIdleWebServerTakesNoMoreOfARushThanItCanCarry) {
+  const Instant now{1h};
+  const EdgeConfig config{.uplink = Rate::kbps(100'000'000)};
+  const Viewer feeder{now, real_crypto(), {.trackers = {Address::v4(1, 1)}}, {}};
+  Registration registration{real_crypto(), {}, config.credential, {}, {}};
+  Coordinator coordinator{now, config, feeder, registration};
+  EXPECT_NEAR(coordinator.update(now + 1s, {}).stream_bandwidth.to_kbps(),
+              1'000'000 * Shard::kMostBusy / kGigabitCost, 100);
 }
 
 TEST(Coordinator, TheLoadIsZeroAtRestAndCoversHlsRewindAndTheCpu) {

@@ -41,6 +41,7 @@ class RelaySite {
   // As of a moment ago.
   [[nodiscard]] SiteStats stats() const;
   [[nodiscard]] http::Load load() const { return server_->load(*tenant_); }
+  void set_busy_beside(double busy) { server_->set_busy_beside(*tenant_, busy); }
   // For good, while the server goes on for other channels.
   void close();
   // After the event: serves on until HLS players have had its end and the replay is over, or a stop is

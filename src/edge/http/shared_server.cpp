@@ -53,6 +53,12 @@ void SharedServer::limit_bulk_rate(Tenant& tenant, Rate rate) {
   server_->limit_bulk_rate(all);
 }
 
+void SharedServer::set_busy_beside(Tenant& tenant, double busy) {
+  const std::scoped_lock lock{mutex_};
+  tenant.busy_beside = busy;
+  server_->set_busy_beside(std::ranges::max_element(tenants_, {}, &Tenant::busy_beside)->busy_beside);
+}
+
 http::Response SharedServer::respond(const http::Request& request) {
   std::unique_lock lock{mutex_};
   const std::string asked = option_in(request.query, "channel=");
@@ -92,6 +98,7 @@ void SharedServer::apportion() {
     const double part = (tenant.recent_bytes + tenant.recent_bulk) / (recent_bytes + recent_bulk);
     tenant.load.busy = all.busy * part / tenant.share;
     tenant.load.serving = all.serving * part / tenant.share;
+    tenant.load.waiting = all.waiting * part / tenant.share;
   }
   apportioned_ = all;
 }

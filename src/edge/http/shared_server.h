@@ -23,6 +23,7 @@ class SharedServer {
     double recent_bulk = 1;  // Bulk answers, which are not among those.
     http::Load load;
     Rate bulk_rate;
+    double busy_beside = 0;
   };
 
   static Result<std::shared_ptr<SharedServer>> start(const Address& address,
@@ -34,6 +35,7 @@ class SharedServer {
   // Its bytes, and how much of its share of the CPU it takes.
   [[nodiscard]] http::Load load(const Tenant& tenant);
   void limit_bulk_rate(Tenant& tenant, Rate rate);
+  void set_busy_beside(Tenant& tenant, double busy);
   [[nodiscard]] http::Server& http() { return *server_; }
 
  private:

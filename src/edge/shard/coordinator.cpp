@@ -16,6 +16,8 @@ constexpr double kMostToResume = 0.95;
 constexpr double kStreamsShare = 0.35;
 // A shard that has not answered for so long is overloaded.
 constexpr Duration kStale = 1s;
+// What CpuBudget takes for one stream.
+constexpr double kUsualStreamKbps = 2500;
 
 // In a ladder, the store counts in serials.
 SegmentId newest_segment(const Store& store) {
@@ -56,9 +58,6 @@ Coordinator::Plan Coordinator::update(Instant now, const Survey& survey) {
   const double beside_udp =
       kJoinersShare *
       std::min(std::max(most - udp_.kbps, config_.uplink.to_kbps() * kStreamsShare), uncommitted);
-  const double serving = survey.http_busy - survey.http_handshaking;
-  const double by_cpu =
-      serving > Shard::kMostBusy / 4 ? http_.kbps * Shard::kMostBusy / serving : config_.uplink.to_kbps();
   const double beside_shards = std::max(http_.kbps, survey.http_booked.to_kbps()) + lent_.kbps;
   Plan plan{.conditions = {.event = event,
                            .wall_clock = survey.wall_clock,
@@ -66,15 +65,33 @@ Coordinator::Plan Coordinator::update(Instant now, const Survey& survey) {
                            .stream_viewers = (survey.http_viewers + hls_streams(event)) / config_.shards,
                            .elsewhere = registration_.neighboring_shards(),
                            .edge_list = registration_.edge_list(),
-                           .newest = report_.newest},
-            .stream_bandwidth = Rate::kbps(std::min(beside_udp, by_cpu)),
-            .bandwidth_to_resume = Rate::kbps(
-                std::min(std::max(config_.uplink.to_kbps() * kMostToResume - udp_.kbps, 0.0), by_cpu))};
+                           .newest = report_.newest}};
+  const double by_cpu = share_cores(now, survey, plan);
+  plan.stream_bandwidth = Rate::kbps(std::min(beside_udp, by_cpu));
+  plan.bandwidth_to_resume =
+      Rate::kbps(std::min(std::max(config_.uplink.to_kbps() * kMostToResume - udp_.kbps, 0.0), by_cpu));
   for (std::size_t i = 0; i < report_.rooms.size(); ++i) {
     if (report_.rooms[i] > 0) plan.open_shards.push_back(tracking::shard_at(report_.first_shard, i));
     plan.base = std::max(plan.base, survey.shards[i].stats.base);
   }
   return plan;
+}
+
+double Coordinator::share_cores(Instant now, const Survey& survey, Plan& plan) {
+  const double serving = survey.http_busy - survey.http_handshaking;
+  for (const ShardStatus& shard : survey.shards) {
+    if (config_.shares_cores) plan.shard_cpu += shard.cpu / config_.shards;
+  }
+  // The budget is that of one of the web server's threads.
+  const double stream_kbps = kUsualStreamKbps * config_.shards;
+  const double booked = survey.http_booked.to_kbps() / stream_kbps;
+  web_cpu_.update(now, {.busy = serving,
+                        .streams = booked + hls_.kbps / stream_kbps,
+                        .busy_beside = not_waited_for(plan.shard_cpu, survey.http_waiting),
+                        .worked = http_.kbps / stream_kbps});
+  if (config_.shares_cores && survey.http_booked.to_kbps() + http_.kbps > 0)
+    plan.conditions.busy_beside = std::max(web_cpu_.claim(), serving) - survey.http_waiting;
+  return std::max(booked + web_cpu_.room(Shard::kMostBusy), 0.0) * stream_kbps;
 }
 
 void Coordinator::write_report(Instant now, const Survey& survey, bool can_admit) {
@@ -86,11 +103,12 @@ void Coordinator::write_report(Instant now, const Survey& survey, bool can_admit
              .audience = {.upload_capacity = config_.uplink * kMostOfUplink},
              .sending = Rate::kbps(udp_.kbps + http_.kbps + past_.kbps),
              .busy = survey.http_busy};
+  const double web_cpu = survey.http_busy - survey.http_handshaking - survey.http_waiting;
   for (const ShardStatus& shard : survey.shards) {
     report_.rooms.push_back(host && can_admit && now - shard.time < kStale ? shard.stats.room : 0);
     report_.uplink_full = report_.uplink_full || shard.stats.uplink_full;
     report_.audience = tracking::sum(report_.audience, shard.stats.audience);
-    report_.busy = std::max(report_.busy, shard.busy);
+    report_.busy = std::max({report_.busy, shard.busy, config_.shares_cores ? shard.cpu + web_cpu : 0});
   }
 }
 

@@ -15,6 +15,7 @@ struct EdgeConfig {
   std::uint16_t first_port = 0;
   std::optional<Address> public_host;  // By default, where the trackers see the edge.
   std::string region;
+  bool shares_cores = false;  // Each shard has its core together with a thread of the web server.
 
   // The feeder lends a little to the origin's own mesh. All shards wait for its one thread, so it must not
   // become the server of those whom they turn away.
@@ -31,6 +32,7 @@ class Coordinator {
     ShardStats stats;
     double busy = 0;
     Instant time = kLongAgo;
+    double cpu = 0;  // `busy`, without the waits for a core.
   };
   struct Survey {
     EventTime wall_clock;
@@ -41,9 +43,10 @@ class Coordinator {
     int http_viewers = 0;  // Who stay on the stream, outside the mesh.
     std::uint64_t http_bytes = 0;
     double http_busy = 0;
-    double http_handshaking =
-        0;             // Of that. Those who are refused cause it too, so it is no cost of the streams.
-    Rate http_booked;  // By the open streams. What is measured lags a second behind a crowd.
+    // Of that. Those who are refused cause it too, so it is no cost of the streams.
+    double http_handshaking = 0;
+    double http_waiting = 0;       // Of the rest, for a core.
+    Rate http_booked;              // By the open streams. What is measured lags a second behind a crowd.
     std::uint64_t hls_bytes = 0;   // Asked for. A full line sends fewer.
     std::uint64_t past_bytes = 0;  // They are not among `http_bytes`.
     Experience http_experience;
@@ -54,6 +57,7 @@ class Coordinator {
     Rate bandwidth_to_resume;          // The same, for viewers who have had a picture.
     std::vector<Address> open_shards;  // Those with room.
     Rung base = kWholeStream;          // The lowest of the shards' base rungs.
+    double shard_cpu = 0;              // On a core that the web server shares.
   };
 
   Coordinator(Instant now, EdgeConfig config, const Viewer& feeder, Registration& registration)
@@ -76,6 +80,8 @@ class Coordinator {
     void note(Duration elapsed, std::uint64_t total);
   };
 
+  // Returns what the streams may take in all.
+  double share_cores(Instant now, const Survey& survey, Plan& plan);
   void write_report(Instant now, const Survey& survey, bool can_admit);
   void write_figures(const Survey& survey, bool can_admit);
   // Of the line, the busiest core or the seats, whichever is scarcest. At 1 the edge is full.
@@ -92,6 +98,7 @@ class Coordinator {
   Meter http_;
   Meter hls_{.memory_s = 4};  // Players ask for a new chunk all at once.
   Meter past_;
+  CpuBudget web_cpu_{CpuBudget::kHttpsCost};
   tracking::EdgeReport report_;
   tracking::Figures figures_;
 };

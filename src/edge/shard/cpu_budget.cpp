@@ -1,13 +1,10 @@
 #include "edge/shard/cpu_budget.h"
 
-#include <algorithm>
-
 namespace mixcast {
 namespace {
 
-// Of a core, for a browser that takes all lanes. It stands in for a measurement while there are few.
-constexpr double kUsualCost = 0.004;
-constexpr double kFewStreams = 20;
+// The usual cost weighs as much as a measurement of a thread that is so busy.
+constexpr double kUsualBusy = 0.08;
 constexpr Duration kShortMemory = 1s;
 constexpr Duration kLongMemory = 10s;
 // Until then, a joiner may play what another host has given it.
@@ -21,28 +18,35 @@ void approach(double& mean, double value, Duration elapsed, Duration memory) {
 
 }  // namespace
 
-double CpuBudget::Mean::cost() const { return (busy + kUsualCost * kFewStreams) / (streams + kFewStreams); }
-
 void CpuBudget::update(Instant now, const Sample& sample) {
-  const Duration elapsed = joins_.empty() ? 0s : now - joins_.back().first;
-  // `busy` lags behind a growing audience. Divided by the present one, it would make each stream look cheap.
-  short_.busy = sample.busy;
-  approach(short_.streams, sample.streams, elapsed, kShortMemory);
-  approach(long_.busy, short_.busy, elapsed, kLongMemory);
-  approach(long_.streams, short_.streams, elapsed, kLongMemory);
+  const Duration elapsed = marks_.empty() ? 0s : now - marks_.back().time;
+  count_joiners(now, sample);
   streams_ = sample.streams;
-
-  joins_.emplace_back(now, sample.joins);
-  while (now - joins_.front().first > kReservation) joins_.pop_front();
-  const auto settled =
-      std::ranges::find_if(joins_, [&](const auto& each) { return now - each.first <= kSettling; });
-  pending_ = std::clamp<double>(sample.unserved, sample.joins - settled->second,
-                                sample.joins - joins_.front().second);
+  busy_beside_ = sample.busy_beside;
+  // `busy` lags behind a growing audience. Divided by the present one, it would make each stream look cheap.
+  approach(recent_streams_, sample.streams, elapsed, kShortMemory);
+  const auto cost_for = [&](double streams) {
+    return (sample.busy + kUsualBusy) / (streams + kUsualBusy / usual_cost_);
+  };
+  cost_ = std::clamp(cost_, cost_for(std::max(recent_streams_ + pending_, sample.worked)),
+                     cost_for(recent_streams_));
+  approach(mean_cost_, cost_, elapsed, kLongMemory);
 }
 
-double CpuBudget::room(double most_busy) const {
-  const double cost = std::max(short_.cost(), long_.cost());
-  return (most_busy + kUsualCost * kFewStreams) / cost - kFewStreams - streams_;
+void CpuBudget::count_joiners(Instant now, const Sample& sample) {
+  marks_.push_back({now, sample.joins, sample.streams});
+  while (now - marks_.front().time > kReservation) marks_.pop_front();
+  const Mark settled =
+      *std::ranges::find_if(marks_, [&](const Mark& each) { return now - each.time <= kSettling; });
+  const auto settling = static_cast<double>(sample.joins - settled.joins);
+  const auto recent = static_cast<double>(sample.joins - marks_.front().joins);
+  pending_ = std::clamp<double>(sample.unserved, settling, recent);
+  awaited_ = std::clamp<double>(
+      sample.unserved, settling - std::clamp(sample.streams - settled.streams, 0.0, settling), recent);
 }
+
+double CpuBudget::room(double most_busy) const { return (most_busy - busy_beside_ - claim()) / cost(); }
+
+double CpuBudget::claim() const { return cost() * (streams_ + kUsualBusy / usual_cost_) - kUsualBusy; }
 
 }  // namespace mixcast

@@ -36,7 +36,7 @@ void Shard::update(Instant now, const ShardConditions& conditions) {
   tracker_.set_edge_list(conditions.edge_list);
   const AudienceSummary audience = tracker_.audience();
   cpu_.update(now, {conditions.busy, 1.0 * relay_.booked_lanes() / wire::kLanes, tracker_.stats().joins,
-                    audience.viewers - audience.receiving});
+                    audience.viewers - audience.receiving, conditions.busy_beside});
   relay_.set_takes_receivers(cpu_.room(kBusyAtLastLane) > 0);
   tracker_.set_room(leave_at_ == kNever ? room() : 0, conditions.elsewhere, relay_.lending().is_full());
 }
@@ -126,7 +126,7 @@ int Shard::room() const {
       std::max(1.0 * tracker_.spare_lanes() / wire::kLanes - cpu_.pending() / 2,
                audience.upload_capacity.to_kbps() * kReachable / stream_kbps - audience.viewers);
   const double by_uplink = std::max(lending.room() - cpu_.pending(), std::min(places, kRoomInMesh));
-  const double streams = std::min(cpu_.room(kMostBusy) - cpu_.pending(), by_uplink);
+  const double streams = std::min(cpu_.room_for_joiners(kMostBusy), by_uplink);
   return std::clamp(static_cast<int>(streams), 0, std::max(max_viewers_ - audience.viewers, 0));
 }
 

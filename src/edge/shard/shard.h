@@ -22,6 +22,7 @@ struct ShardConditions {
   std::optional<EventState> event;
   EventTime wall_clock;
   double busy = 0;                 // The share of the time in which the shard's thread has not slept.
+  double busy_beside = 0;          // What the web server adds to that on the same core.
   Rate streams;                    // Its part of what the web server sends,
   double stream_viewers = 0;       // and of those who stay on the HTTP stream.
   std::vector<Address> elsewhere;  // Shards of other edges that have room.
@@ -83,7 +84,7 @@ class Shard final : public Node {
   Steering steering_;
   ClimbGate gate_;
   Rung base_ = kWholeStream;
-  CpuBudget cpu_;
+  CpuBudget cpu_{CpuBudget::kChannelCost};
   Instant leave_at_ = kNever;
   bool left_ = false;
   bool finished_ = false;

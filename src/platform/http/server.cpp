@@ -92,12 +92,18 @@ class Server::Threads {
     });
   }
   void limit_bulk_rate(Rate rate) { service_.bulk_rate = rate; }
+  void set_busy_beside(double busy) { service_.busy_beside = busy; }
   [[nodiscard]] const Address& address() const { return service_.address; }
   [[nodiscard]] Load load() const {
     Load all;
-    for (const Worker& worker : workers_)
-      all = {all.bytes_sent + worker.bytes_sent(), all.bulk_bytes + worker.bulk_bytes(),
-             std::max(all.busy, worker.busy()), std::max(all.serving, worker.serving())};
+    for (const Worker& worker : workers_) {
+      const Load own = worker.load();
+      all.bytes_sent += own.bytes_sent;
+      all.bulk_bytes += own.bulk_bytes;
+      all.busy = std::max(all.busy, own.busy);
+      if (own.serving >= all.serving)
+        std::tie(all.serving, all.waiting) = std::pair{own.serving, own.waiting};
+    }
     return all;
   }
   [[nodiscard]] int count() const { return static_cast<int>(workers_.size()); }
@@ -181,6 +187,8 @@ void Server::limit_rate(Rate rate) {
 }
 
 void Server::limit_bulk_rate(Rate rate) { threads_->limit_bulk_rate(rate); }
+
+void Server::set_busy_beside(double busy) { threads_->set_busy_beside(busy); }
 
 void Server::ask_again() { threads_->tell_workers(&Worker::ask_again); }
 

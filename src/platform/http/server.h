@@ -50,6 +50,7 @@ struct Load {
   std::uint64_t bulk_bytes = 0;  // They are not among those.
   double busy = 0;               // The busiest thread's share of a core, over about a second.
   double serving = 0;            // The same without TLS handshakes, which give way to streams.
+  double waiting = 0;            // Of `serving`, for a core.
 };
 
 // Serves on threads of its own, so that no client can delay the mesh. They share out sockets and TLS. The
@@ -69,6 +70,8 @@ class Server {
   void limit_rate(Rate rate);
   // The same for bulk answers.
   void limit_bulk_rate(Rate rate);
+  // The share of each thread's core that other threads need. TLS handshakes give way to them too.
+  void set_busy_beside(double busy);
   // After what has been posted: see Response::hold.
   void ask_again();
   [[nodiscard]] Address address() const;

@@ -57,6 +57,8 @@ class TlsTransport final : public Transport {
 std::shared_ptr<asio::ssl::context> new_context() {
   auto context = std::make_shared<asio::ssl::context>(asio::ssl::context::tls_server);
   SSL_CTX_set_min_proto_version(context->native_handle(), TLS1_2_VERSION);
+  // Otherwise a client could choose one that costs ten times as much.
+  SSL_CTX_set1_groups_list(context->native_handle(), "X25519:P-256");
   SSL_CTX_set_info_callback(context->native_handle(), time_handshake);
   return context;
 }

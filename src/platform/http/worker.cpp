@@ -13,11 +13,8 @@
 namespace mixcast::http {
 namespace {
 
-// Each takes up to a millisecond.
-constexpr double kTlsHandshakesPerSecond = 500;
-// On a thread that is busier than this, handshakes give way to streams, down to the least rate.
-constexpr double kMostBusy = 0.9;
-constexpr double kFewestHandshakesPerSecond = 25;
+// About as many as get their turns before they give up.
+constexpr int kMostCallers = 2000;
 constexpr std::size_t kTlsHandshakeBytes = 5000;  // With a chain of certificates.
 constexpr Duration kRequestLimit = 5s;
 constexpr Duration kBodyLimit = 20s;
@@ -105,10 +102,7 @@ asio::awaitable<std::size_t> wait_for_bytes(Connection& connection, const Arrivi
 }  // namespace
 
 Worker::Worker(Service& service, int max_connections)
-    : service_(service),
-      places_(max_connections),
-      handshake_rate_(kTlsHandshakesPerSecond),
-      tls_handshakes_(kTlsHandshakesPerSecond) {
+    : service_(service), places_(max_connections), lobby_(kMostCallers) {
   sweep();
 }
 
@@ -119,7 +113,6 @@ void Worker::adopt(tcp::socket socket, const Address& caller) {
   const bool would_cut_stream = places_.is_full() && (*places_.next_to_go())->is_lasting();
   Connection* idle = would_cut_stream ? idlest(site) : nullptr;
   if (would_cut_stream && idle == nullptr && !places_.has_room_for(site)) return;
-  if (service_.is_secure && !tls_handshakes_.take(steady_now(), site)) return;
   if (idle != nullptr && places_.remove(idle)) idle->reset();
   const auto forget = [this](Connection* ended) {
     places_.remove(ended);
@@ -177,28 +170,37 @@ void Worker::measure_cpu() {
     if (std::fscanf(stat, "%*s %" SCNd64, &waited_ns) != 1) waited_ns = 0;
     std::fclose(stat);
   }
-  const Duration cpu_time = clock.tv_sec * 1s + (clock.tv_nsec + waited_ns) / 1000 * 1us;
   const Instant now = steady_now();
   const double elapsed = to_seconds(now - std::exchange(swept_, now));
-  const double used = to_seconds(cpu_time - std::exchange(cpu_time_, cpu_time));
-  busy_ = busy_ + (used - busy_ * elapsed) / std::max(elapsed, 1.0);
-  const double shaken =
-      to_seconds(time_in_handshakes() - std::exchange(handshake_time_, time_in_handshakes()));
-  serving_ = serving_ + (std::max(used - shaken, 0.0) - serving_ * elapsed) / std::max(elapsed, 1.0);
-  const bool crowds_streams =
-      used > kMostBusy * elapsed && std::ranges::any_of(connections_, &Connection::is_lasting);
-  handshake_rate_ = std::clamp(handshake_rate_ * (crowds_streams ? 0.5 : 1.1), kFewestHandshakesPerSecond,
-                               kTlsHandshakesPerSecond);
-  tls_handshakes_.set_rate(handshake_rate_);
+  const auto since = [](Duration& last, Duration total) {
+    return to_seconds(total - std::exchange(last, total));
+  };
+  const double waited = since(waited_, waited_ns / 1000 * 1us);
+  const double used = since(cpu_time_, clock.tv_sec * 1s + clock.tv_nsec / 1000 * 1us) + waited;
+  const double served = std::max(used - since(handshake_time_, time_in_handshakes()), 0.0);
+  const auto note = [&](std::atomic<double>& share, double seconds) {
+    share = share + (seconds - share * elapsed) / std::max(elapsed, 1.0);
+  };
+  note(busy_, used);
+  note(serving_, served);
+  note(waiting_, used > 0 ? waited * served / used : 0);
+  // A wait for a core is no reason to stop the handshakes, but the work of the thread beside this one is.
+  lobby_.set_other_work(std::max(served - waited, 0.0) / elapsed + service_.busy_beside);
+}
+
+Task Worker::shake_hands(Connection& connection) {
+  connection.set_deadline(steady_now() + kRequestLimit);
+  co_await lobby_.wait_for_turn(connection);
+  connection.set_deadline(kNever);
+  co_await pacer_.wait_for_turn(connection, kTlsHandshakeBytes);
+  connection.set_deadline(steady_now() + kRequestLimit);
+  if (connection.is_open()) co_await connection.handshake();
 }
 
 // Any error is thrown, and closes the connection.
 Task Worker::converse(std::shared_ptr<Connection> connection) {
-  if (service_.is_secure) {
-    co_await pacer_.wait_for_turn(*connection, kTlsHandshakeBytes);
-    connection->set_deadline(steady_now() + kRequestLimit);
-    co_await connection->handshake();
-  }
+  if (service_.is_secure) co_await shake_hands(*connection);
+  if (!connection->is_open()) co_return;
   const auto headers = service_.is_public ? std::span<const Header>{kPublicHeaders} : kPrivateHeaders;
   std::string unread;
   while (const auto head = co_await read_request(*connection, unread, service_.max_body_bytes)) {

@@ -6,7 +6,9 @@
 #include <set>
 
 #include "platform/http/framing.h"
+#include "platform/http/lobby.h"
 #include "platform/http/pacer.h"
+#include "platform/http/server.h"
 
 namespace mixcast::http {
 
@@ -21,6 +23,7 @@ struct Service {
   std::mutex turn;                    // Held while any code of the server's owner runs.
   std::atomic<Rate> bulk_rate;        // Zero is no limit.
   std::atomic<int> bulk_waiters = 0;  // At all workers' pacers.
+  std::atomic<double> busy_beside = 0;
 };
 
 // One thread's connections, from their first byte to their last. Only that thread may call it.
@@ -35,16 +38,14 @@ class Worker {
   // From now on its context runs out of work once the connections have ended.
   void stop() { sweep_timer_.cancel(); }
   [[nodiscard]] asio::io_context& context() { return context_; }
-  // Any thread may call these four.
-  [[nodiscard]] std::uint64_t bytes_sent() const { return bytes_sent_; }
-  [[nodiscard]] std::uint64_t bulk_bytes() const { return bulk_bytes_; }
-  [[nodiscard]] double busy() const { return busy_; }
-  [[nodiscard]] double serving() const { return serving_; }
+  // Any thread may call it.
+  [[nodiscard]] Load load() const { return {bytes_sent_, bulk_bytes_, busy_, serving_, waiting_}; }
 
  private:
   [[nodiscard]] Connection* idlest(const Address& site) const;
   void sweep();
   void measure_cpu();
+  Task shake_hands(Connection& connection);
   Task converse(std::shared_ptr<Connection> connection);
   asio::awaitable<Response> respond_in_time(Connection& connection, const Request& request);
   Response poll(const Response& awaited);
@@ -61,15 +62,16 @@ class Worker {
   Pacer pacer_;
   Pacer bulk_pacer_;
   int bulk_waiters_ = 0;
-  double handshake_rate_;
-  FairRate tls_handshakes_;
+  Lobby lobby_;
   std::atomic<std::uint64_t> bytes_sent_ = 0;
   std::atomic<std::uint64_t> bulk_bytes_ = 0;
   std::atomic<double> busy_ = 0;
   std::atomic<double> serving_ = 0;
+  std::atomic<double> waiting_ = 0;
   Duration handshake_time_{};
   Instant swept_ = steady_now();
   Duration cpu_time_{};
+  Duration waited_{};
   asio::io_context context_;  // The connections end with it, so all above outlasts them.
   asio::steady_timer sweep_timer_{context_};
 };
