@@ -35,6 +35,8 @@ A tracker that is started with public facts cannot be told from whoever stands a
 
 ## A pool of edges
 
+[edge-fleet.md](edge-fleet.md) has what was built from this plan.
+
 Secrets go to names, and are replaced for all others, so nothing in a viewer depends on how many servers there are or what they are called. A pool needs two additions, both between edge and tracker:
 
 1. A certificate may be signed by a pool's key, which the event's key certifies. A replica gets a fresh key and the name `POOL.ID`, and is refused if either name is revoked. Replicas must not hold the pool's secret, or a revoked one would name itself anew. Whatever starts them signs, and needs no event key.

@@ -1,5 +1,6 @@
 // What the page's own site says about the event. Nothing that a fan reads comes from the link, which anyone can edit.
 
+const PROTOCOL = 7; // As kProtocolVersion.
 const LEAST_PERIOD_MS = 5000;
 const PERIOD_A_VIEWER_MS = 50; // So the whole audience asks one site at most twenty times a second.
 const EDGES_PERIOD_MS = 30_000; // Edges grow with the audience, so with them no page has to wait longer.
@@ -20,6 +21,8 @@ export async function followEvent(channel, onEvent) {
       // The query names the picture, which need not be fetched again from each edge.
       if (news.poster?.includes("?") && event.poster?.endsWith(new URL(news.poster).search)) news.poster = event.poster;
       event = edge ? { ...event, on_air: false, ...news, edges: news.edges.length > 0 ? news.edges : event.edges } : news;
+      // An edge may be the last of an older version.
+      event.isOtherVersion = news.protocol > PROTOCOL || (!edge && news.protocol < PROTOCOL);
       asksEdge = event.viewers * PERIOD_A_VIEWER_MS > EDGES_PERIOD_MS;
     } catch {
       event = { ...event, open: false, ended: false, interrupted: false, on_air: false };

@@ -15,6 +15,7 @@ import { Watchdog } from "./watchdog.js";
 
 const FRESH_ANSWER_MS = 4000; // An answer of the site's that comes sooner after the end may be from before it.
 const LAST_VIDEO_MS = 6000; // A viewer that joins sooner after the end would play its last seconds again.
+const CACHED_MS = 60_000; // For which a reload may give the same page again.
 const REST_AFTER_MS = 10_000; // Of a pause, or of showing the past.
 const CUT_OFF = ["interrupted", "unreachable", "waiting"]; // States in which another site may have the video.
 const EXCUSED = ["paused", "listening", "refused", "busy", "blocked"]; // States in which no picture is due.
@@ -171,6 +172,8 @@ function handleCarried(event) {
 
 // After the end the page joins again, for the next event. It says "ended" until that plays, or its site is open.
 // The site's "ended" speaks for one server, which may be done before its partner, or miss the next event. So it stops no viewer.
+const wasReloaded = () => performance.getEntriesByType("navigation").some((entry) => "type" in entry && entry.type === "reload");
+
 function handleEvent(event) {
   if (event.carried) return handleCarried(event);
   const now = performance.now();
@@ -182,6 +185,7 @@ function handleEvent(event) {
   if (event.ended && !siteIsBehind && now - videoAt > LAST_VIDEO_MS) sayEnded();
   reception.describe(event);
   screen.describe(event);
+  if (screen.state === "version" && (now > CACHED_MS || !wasReloaded())) location.reload();
   const mayGoOn = !event.ended || link.trackers.length > 1;
   if (!reception.supply && !isResting && !needsHls && mayGoOn && now - playedOutAt > LAST_VIDEO_MS) {
     reception.open();

@@ -24,6 +24,7 @@ const WORDS = {
   blocked: () => ["Waiting", "Your network is in the way", "It blocks the usual way in, and the other one is full. Try another network, or wait here for a place."],
   unreachable: () => ["Waiting", "Can’t reach the stream", "Check your connection. The event may also be off the air. This page keeps trying."],
   outdated: () => ["No event", "This link may be old", "The server doesn’t know this event. Ask the organizer for the current link. This page keeps trying."],
+  version: () => ["Waiting", "This page is out of date", "The event’s servers have another version. This page reloads by itself."],
   refused: ({ reason }) => ["No entry", "You can’t watch with this link", sentence(reason)],
   ended: () => ["Ended", "The event has ended", "Thanks for watching."],
   elsewhere: () => ["Not here", "Watch this on the organizer’s site", "This event plays only in that site’s own player."],
@@ -56,6 +57,7 @@ export class Story {
   // One of the states above. `status` is the viewer's, `event` is from event.js, and `now` counts from the page's start.
   stateAt(now, status, event, player) {
     if (status.state === "live") return this.#whileVideoComes(now, status, player);
+    if (event.isOtherVersion) return "version";
     if (status.state === "ended" || this.#hasEnded) [this.#liveAt, this.reason, this.#hasEnded] = [null, "", false]; // What comes now is another event.
     if (status.state === "unsupported" && status.edgesAreFull) return "blocked";
     if (status.state === "broken") this.reason = BROKEN;

@@ -12,6 +12,7 @@
 #include "host/event_link.h"
 #include "origin/api/revocation_file.h"
 #include "origin/archive/key_file.h"
+#include "platform/os/stop.h"
 
 namespace mixcast {
 namespace {
@@ -32,6 +33,8 @@ struct EdgeFlags {
   std::vector<std::string> names;
   std::vector<double> weights;
 
+  std::string replica;
+  double drain_seconds = 0;
   std::string public_host;
   EdgeOptions options;
   EdgeConfig config{.shards = usable_cores()};
@@ -43,6 +46,8 @@ struct CredentialFlags {
   std::string name;
   double valid_hours = 24 * 30;
   bool revokes = false;
+  bool is_pool = false;
+  std::string pool;
   Path data;
 };
 
@@ -55,6 +60,8 @@ Result<> check_counts(const EdgeFlags& flags) {
       return fail("{}: give one for each link, in their order: {}, not {}", flag, flags.links.size(), count);
   }
   if (flags.links.empty() || flags.credentials.empty()) return fail("give a link and its --credential");
+  if (!flags.replica.empty() && std::ranges::none_of(flags.credentials, is_pool_credential))
+    return fail("--replica needs a pool's --credential");
   return {};
 }
 
@@ -79,7 +86,9 @@ void warn_of_other_subject(const Stage& stage) {
 
 Result<> add_stage(EdgeFlags& flags, std::size_t index) {
   const EventLink& link = flags.links[index];
-  const auto credential = read_credential(link.channel, flags.credentials[index]);
+  const std::string& given = flags.credentials[index];
+  const auto credential = (is_pool_credential(given) ? make_replica(given, flags.replica) : given)
+                              .and_then(std::bind_front(read_credential, link.channel));
   if (!credential) return fail("--credential: {}", credential.error());
   const auto trackers = link.resolve_trackers();
   if (!trackers) return fail("{}", trackers.error());
@@ -96,6 +105,7 @@ Result<> add_stage(EdgeFlags& flags, std::size_t index) {
   past::guess_origins(stage.options.past, link.trackers);
   stage.feeder.ticket =
       flags.tickets.empty() || flags.tickets[index].empty() ? link.ticket : flags.tickets[index];
+  if (credential->certificate.pool) stage.feeder.ticket = write_replica_ticket(real_crypto(), *credential);
   warn_of_other_subject(stage);
   for (const Stage& other : flags.stages) {
     if (other.feeder.channel == link.channel) return fail("an earlier link is for the same channel");
@@ -115,6 +125,7 @@ Result<> check_expiry(const std::vector<Stage>& stages) {
 }
 
 Result<> check_stages(EdgeFlags& flags) {
+  flags.options.longest_drain = from_seconds(flags.drain_seconds);
   flags.config.shares_cores = usable_cores() < 2 * flags.config.shards;
   for (std::size_t index = 0; index < flags.links.size(); ++index) {
     if (auto added = add_stage(flags, index); !added)
@@ -153,6 +164,9 @@ void add_stage_flags(CLI::App& command, EdgeFlags& flags) {
   };
   add_list("--credential", flags.credentials, "From 'mixcast edge-credential'; one for each link", "TEXT")
       ->required();
+  command
+      .add_option("--replica", flags.replica, "This edge's name within its pool; by default the host's name")
+      ->type_name("ID");
   add_list("--ticket", flags.tickets, "For an event that needs one; one for each link, which may be empty",
            "JWT");
   add_list("--stage", flags.names, "The label of a link's metrics; one for each link", "NAME")
@@ -192,14 +206,17 @@ void add_capacity_flags(CLI::App& command, EdgeConfig& config) {
       ->capture_default_str();
 }
 
+Result<> print(const std::string& line) {
+  if (std::fputs(line.c_str(), stdout) == EOF || std::fflush(stdout) != 0)
+    return fail_errno("cannot write to stdout");
+  return {};
+}
+
+template <typename Credential>
 Result<> print_credential(const CredentialFlags& flags, const EventKey& event) {
   const EventTime expires = wall_clock() + from_seconds(flags.valid_hours * 3600);
-  return tracking::EdgeCredential::issue(real_crypto(), event, flags.name, expires, fresh_seed())
-      .and_then([](const tracking::EdgeCredential& credential) -> Result<> {
-        if (std::fputs(write_credential(credential).c_str(), stdout) == EOF || std::fflush(stdout) != 0)
-          return fail_errno("cannot write to stdout");
-        return {};
-      });
+  return Credential::issue(real_crypto(), event, flags.name, expires, fresh_seed())
+      .and_then([](const Credential& credential) { return print(write_credential(credential)); });
 }
 
 // A key names a channel, and so must not revoke an edge of another.
@@ -251,6 +268,13 @@ void add_edge_command(CLI::App& app) {
       .add_option("--web-url", flags->options.web_url,
                   "Where browsers reach --web; by default at the public address")
       ->type_name("URL");
+  // Lets HLS players move without a stall. Off, since a stop then takes longer than 2 s. Turn it on behind a
+  // load balancer (journal/edge-fleet.md).
+  command
+      .add_option("--drain-seconds", flags->drain_seconds,
+                  "After SIGTERM or a drain, serve on for up to so long while players still come")
+      ->type_name("SECONDS")
+      ->transform(decimal(0, 600));
   add_rewind_flags(command, flags->options.past);
   const auto check = [flags] {
     return check_counts(*flags)
@@ -258,7 +282,10 @@ void add_edge_command(CLI::App& app) {
         .and_then([&] { return check_public_host(*flags); })
         .and_then([&] { return check_stages(*flags); });
   };
-  const auto run = [flags](const Report& report) { return run_stages(flags->stages, report); };
+  const auto run = [flags](const Report& report) {
+    if (flags->drain_seconds > 0) put_off_termination(static_cast<int>(flags->drain_seconds) + 5);
+    return run_stages(flags->stages, report);
+  };
   make_role(command, {.check = check,
                       .run = run,
                       .when_well = "serving viewers",
@@ -271,13 +298,14 @@ void add_edge_credential_command(CLI::App& app) {
   CLI::App& command =
       *app.add_subcommand("edge-credential", "Print the secret with which one edge joins an event");
   command.add_option("name", flags->name, "The edge's name, by which it can be revoked")->required();
-  command
-      .add_option("--key", flags->key_file, "The event's secret key; by default the one that broadcast made")
-      ->type_name("FILE");
-  command.add_option("--valid-hours", flags->valid_hours, "When it expires, counted from now")
-      ->type_name("HOURS")
-      ->transform(decimal(0, 1e6))
-      ->capture_default_str();
+  auto* key = command
+                  .add_option("--key", flags->key_file,
+                              "The event's secret key; by default the one that broadcast made")
+                  ->type_name("FILE");
+  auto* hours = command.add_option("--valid-hours", flags->valid_hours, "When it expires, counted from now")
+                    ->type_name("HOURS")
+                    ->transform(decimal(0, 1e6))
+                    ->capture_default_str();
   auto* revoke =
       command.add_flag("--revoke", flags->revokes,
                        "Withdraw the credential of this name, also from an origin that is running");
@@ -286,10 +314,20 @@ void add_edge_credential_command(CLI::App& app) {
                   "With --revoke: the origin's folder; by default the one that broadcast uses")
       ->type_name("DIR")
       ->needs(revoke);
+  auto* pool = command.add_flag("--pool", flags->is_pool, "Make one that serves any number of edges")
+                   ->excludes(revoke);
+  command
+      .add_option("--from-pool", flags->pool,
+                  "Make a replica's, from its pool's credential and without the key")
+      ->type_name("TEXT")
+      ->envname("MIXCAST_FROM_POOL")
+      ->excludes(key, hours, revoke, pool);
   set_action(command, [flags] {
+    if (!flags->pool.empty()) return make_replica(flags->pool, flags->name).and_then(print);
     if (flags->revokes) return withdraw_credential(*flags);
     return servers_key(flags->key_file).and_then(read_key_file).and_then([&](const EventKey& event) {
-      return print_credential(*flags, event);
+      return flags->is_pool ? print_credential<tracking::PoolCredential>(*flags, event)
+                            : print_credential<tracking::EdgeCredential>(*flags, event);
     });
   });
 }

@@ -89,7 +89,10 @@ Result<> run(const Role& role, std::optional<Monitor> monitor) {
   if (logging_json()) inform("starting");
   HealthLog health{role};
   const auto report = [&](Vitals vitals) {
-    if (const auto valid = check_expiry(role); !valid && !vitals.ailment) vitals.ailment = valid.error();
+    if (const auto valid = check_expiry(role); !valid) {
+      vitals.ailment = vitals.ailment.value_or(valid.error());
+      vitals.unreadiness = valid.error();
+    }
     health.note(vitals.ailment);
     if (take_hangup()) warn("SIGHUP changes nothing: settings are read at the start");
     if (monitor) monitor->update(std::move(vitals));
@@ -145,7 +148,7 @@ void make_role(CLI::App& command, Role role) {
   const auto flags = std::make_shared<RoleFlags>();
   // Shows the health to a monitor. Off, since it opens a port without a password, and starts a thread. Turn
   // it on for any server. There is no gain to measure (journal/verdict.md; journal/player.md has the cost).
-  add_address(command, "--metrics", flags->metrics, "Serve /metrics and /healthz here, over HTTP");
+  add_address(command, "--metrics", flags->metrics, "Serve /metrics, /healthz and /readyz here, over HTTP");
   // Off, since people read plain lines more easily. Turn it on for a log collector. There is no gain to
   // measure, and no journal entry.
   command.add_flag("--log-json", flags->log_json, "Log one JSON object a line");

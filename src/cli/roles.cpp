@@ -70,6 +70,7 @@ Result<> check_credential(TrackerOptions& options, const std::string& text) {
   if (text.empty()) return {};
   const auto credential = read_credential(options.channel, text);
   if (!credential) return fail("--credential: {}", credential.error());
+  if (credential->certificate.pool) return fail("--credential: a replica's is only for an edge");
   if (wall_clock() >= credential->certificate.expires) return fail("--credential: it has expired");
   options.credential = *credential;
   return {};

@@ -7,16 +7,31 @@
 namespace mixcast {
 namespace {
 
-std::optional<std::string> ailment_of(const EdgeStatus& status) {
+// What keeps it from serving, whether or not an event is on.
+std::optional<std::string> hindrance_of(const EdgeStatus& status) {
+  if (status.version_mismatch) return status.version_mismatch;
   if (status.standing != tracking::EdgeStanding::kListed) return std::string{explain(status.standing)};
   if (status.ticket_flaw || status.lacks_secrets) {
     return fmt::format("{}: give --ticket one from `mixcast ticket --relay`",
                        status.ticket_flaw ? reason_for(*status.ticket_flaw) : "the ticket is not a relay's");
   }
   if (status.is_drained) return "the organizer has drained this edge";
+  return std::nullopt;
+}
+
+std::optional<std::string> ailment_of(const EdgeStatus& status) {
+  if (auto hindrance = hindrance_of(status)) return hindrance;
   if (status.is_idle) return "the event has ended";
   if (!status.has_stream) return "no video comes from the origin";
   return std::nullopt;
+}
+
+// A full edge is ready, and so is one in a pause of the event. Their players would fare no better elsewhere.
+std::string unreadiness_of(const EdgeStatus& status) {
+  if (status.is_leaving) return "this edge is draining";
+  if (const auto hindrance = hindrance_of(status)) return *hindrance;
+  if (status.http.is_cut_off) return "no video comes from the origin";
+  return status.is_warm ? "" : "this edge has only just started";
 }
 
 }  // namespace
@@ -50,7 +65,9 @@ Vitals edge_vitals(const EdgeStatus& status) {
            {"edge_joins_total", "Viewers admitted.", all.tracker.joins},
            {"edge_referrals_total", "Times that a full shard sent a joiner on.", all.tracker.referrals},
            {"edge_http_refusals_total", "HTTP streams refused for lack of room.", status.http.refusals}},
-          ailment_of(status)};
+          ailment_of(status),
+          {},
+          unreadiness_of(status)};
 }
 
 }  // namespace mixcast

@@ -15,6 +15,10 @@ namespace {
 using tracking::EdgeStanding;
 
 constexpr Duration kClockLeeway = 1min;
+// Longer than an HLS player waits between requests, and than a load balancer usually takes to notice a drain.
+constexpr Duration kVacancy = 6s;
+// A stream whose keyframes are far apart may not fill a playlist sooner.
+constexpr Duration kLongestWarmUp = 40s;
 
 // The feeder's thread. It hands segments to the shards' threads and the web server's.
 class EdgeHost {
@@ -51,12 +55,12 @@ class EdgeHost {
     Result<> outcome = UdpSocket::bind({options_.listen.ip}).map([&](const UdpSocket& socket) {
       feeder_port_ = {options_.listen.ip, socket.local_address().port};
     });
-    while (outcome && !stop_requested()) {
+    while (outcome && !termination_is_due()) {
       outcome = serve(feeder).and_then([&] { return standing_; });
-      if (!outcome || stop_requested()) break;
+      if (!outcome || termination_is_due()) break;
       inform(is_drained() ? "drained by the organizer" : "the event has ended; waiting for the next");
       outcome = idle().and_then([&] { return standing_; });
-      if (!outcome || stop_requested()) break;
+      if (!outcome || termination_is_due()) break;
       inform("serving again");
       outcome = open_shards();
     }
@@ -68,6 +72,7 @@ class EdgeHost {
   Result<> serve(const ViewerConfig& feeder) {
     ViewerOptions relay{.listen = feeder_port_};
     Instant last_media = kLongAgo;  // An event's end is a segment too, but an empty one.
+    departure_.reset();
     relay.on_verified = [&](const HeldSegment& segment) {
       const auto body = std::make_shared<const Body>(*segment.body());
       if (!body->media().empty()) last_media = host_now();
@@ -76,15 +81,16 @@ class EdgeHost {
     Feeder* running = nullptr;
     relay.on_stats = [&](const ViewerStats& stats) {
       take_stock(stats, last_media);
-      if (!standing_) running->handle_stop(host_now());
+      if (!standing_ || termination_is_due()) running->handle_stop(host_now());
     };
     if (site_) site_->attach(relay);
     relay.wrap = [&](Viewer& viewer) {
       feeder_ = &viewer;
       coordinator_.emplace(host_now(), config_, viewer, registration_);
       if (site_) earlier_ = {site_->load(), site_->stats().hls_bytes};
-      auto node = std::make_unique<Feeder>(viewer, registration_,
-                                           [this](Instant now, bool draining) { survey(now, draining); });
+      auto node = std::make_unique<Feeder>(
+          viewer, registration_, [this](Instant now, bool draining) { survey(now, draining); },
+          std::bind_front(&EdgeHost::lingers, this));
       running = node.get();
       return node;
     };
@@ -107,6 +113,7 @@ class EdgeHost {
     IdleFeeder feeder{registration_};
     Loop loop{*socket, feeder};
     for (const Instant began = host_now(); !feeder.finished() && standing_;) {
+      if (termination_is_due()) loop.stop();
       loop.turn(kNever);
       const tracking::Figures figures = figures_at_rest(totals, replay);
       registration_.set_figures(figures);
@@ -136,8 +143,23 @@ class EdgeHost {
 
   [[nodiscard]] bool is_drained() const { return registration_.bulletin().is_drained(); }
 
+  [[nodiscard]] bool is_leaving() const { return is_drained() || termination_is_due(); }
+
+  // Whether to feed the web server for a little longer, since players have yet to move.
+  [[nodiscard]] bool lingers(Instant now) const {
+    return departure_ && is_leaving() && standing_ && !stop_requested() &&
+           now < std::min(departure_->began + options_.longest_drain, departure_->last_used + kVacancy);
+  }
+
+  void note_departure(Instant now) {
+    if (!departure_) departure_ = {now, now, survey_.hls_bytes};
+    if (std::exchange(departure_->hls_bytes, survey_.hls_bytes) != survey_.hls_bytes)
+      departure_->last_used = now;
+  }
+
   void survey(Instant now, bool draining) {
-    if (stop_requested()) registration_.report_stop();
+    if (site_ && is_leaving()) note_departure(now);
+    if (termination_is_due() && !lingers(now + Shard::kDrain)) registration_.report_stop();
     survey_ = {.wall_clock = wall_clock(), .draining = draining, .url = url()};
     for (ShardThread& shard : shards_) survey_.shards.push_back(shard.status());
     if (site_) {
@@ -190,13 +212,25 @@ class EdgeHost {
                  .shards = survey_.shards,
                  .has_stream = host_now() - last_media < 1s,
                  .ticket_flaw = stats.ticket_flaw,
-                 .lacks_secrets = feeder_->trackers().wallet().pass() != nullptr && !stats.entry.issuer});
+                 .lacks_secrets = feeder_->trackers().wallet().pass() != nullptr && !stats.entry.issuer,
+                 .version_mismatch = feeder_->trackers().version_mismatch()});
+  }
+
+  [[nodiscard]] bool has_warmed_up(const EdgeStatus& status) {
+    const Instant now = host_now();
+    if (status.standing == EdgeStanding::kListed) listed_ = std::min(listed_, now);
+    if (status.has_stream) fed_ = std::min(fed_, now);
+    if (fed_ == kNever) return listed_ < now - kMaxDelay;
+    return !site_ || now - fed_ >= (status.http.has_playlist ? kMaxDelay : kLongestWarmUp);
   }
 
   void tell_status(EdgeStatus status) {
     status.standing = registration_.standing();
     status.is_drained = is_drained();
+    status.is_leaving = is_leaving();
     if (site_) status.http = site_->stats();
+    if (site_) site_->set_closes_connections(status.is_leaving);
+    status.is_warm = is_warm_ = is_warm_ || has_warmed_up(status);
     if (site_) status.past_bytes = site_->load().bulk_bytes;
     // A tracker's clock may be fast, and be set right.
     const bool has_expired = status.standing == EdgeStanding::kExpired &&
@@ -224,6 +258,15 @@ class EdgeHost {
   Address feeder_port_;
   PageDocuments page_;
   bool site_is_drained_ = false;
+  struct Departure {
+    Instant began;
+    Instant last_used;  // By an HLS player.
+    std::uint64_t hls_bytes = 0;
+  };
+  std::optional<Departure> departure_;
+  Instant listed_ = kNever;
+  Instant fed_ = kNever;
+  bool is_warm_ = false;
   Result<> standing_;  // Fails once the credential is refused for good.
 };
 
@@ -240,7 +283,7 @@ std::string_view explain(EdgeStanding standing) {
     case EdgeStanding::kRevoked:
       return "the organizer has revoked the credential";
     case EdgeStanding::kNameInUse:
-      return "another edge runs under this name: each needs a credential of its own";
+      return "another edge runs under this name: each needs a credential or a --replica of its own";
     case EdgeStanding::kListed:
       break;
   }

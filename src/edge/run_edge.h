@@ -13,13 +13,16 @@ struct EdgeStatus {
   tracking::EdgeReport report;
   tracking::Figures figures;
   std::vector<Coordinator::ShardStatus> shards;
-  StreamSite::Stats http;
+  SiteStats http;
   std::uint64_t past_bytes = 0;
   bool has_stream = false;
   std::optional<ticket::Flaw> ticket_flaw;
   bool lacks_secrets = false;  // Its ticket is not a relay's.
   bool is_idle = false;        // It has been drained, or waits for the next event.
   bool is_drained = false;
+  bool is_leaving = false;  // It is drained, or about to stop.
+  bool is_warm = false;     // It has had all that players may ask for, or there was no video to be had.
+  std::optional<std::string> version_mismatch;
 };
 
 struct EdgeOptions {
@@ -30,6 +33,7 @@ struct EdgeOptions {
   std::string web_url;                   // By default it is made of the public address.
   std::string title;                     // For the watch page, unless the origin tells it.
   past::UpstreamOptions past;
+  Duration longest_drain{};  // For which it serves on while players still come.
   // Optional. It is called once a second on the caller's thread, and must not block.
   std::function<void(const EdgeStatus&)> on_status;
 };

@@ -72,6 +72,7 @@ Vitals join_vitals(std::span<const Stage> stages, std::span<const Vitals> vitals
   if (stages.front().name.empty()) return vitals.front();
   Vitals all;
   std::vector<std::string> ailments;
+  std::vector<std::string> unready;
   for (std::size_t i = 0; i < stages.size(); ++i) {
     Vitals own = vitals[i];
     own.metrics.emplace_back("edge_stage_healthy", "Whether the edge can serve this stage.", !own.ailment);
@@ -81,9 +82,12 @@ Vitals join_vitals(std::span<const Stage> stages, std::span<const Vitals> vitals
     }
     all.add(own);
     if (own.ailment) ailments.push_back(fmt::format("{}: {}", stages[i].name, *own.ailment));
+    if (const std::string why = own.unreadiness.value_or(own.ailment.value_or("")); !why.empty())
+      unready.push_back(fmt::format("{}: {}", stages[i].name, why));
   }
   std::ranges::stable_sort(all.metrics, {}, &Metric::name);
   if (ailments.size() == stages.size()) all.ailment = fmt::format("{}", fmt::join(ailments, "; "));
+  all.unreadiness = unready.size() == stages.size() ? fmt::format("{}", fmt::join(unready, "; ")) : "";
   return all;
 }
 

@@ -62,6 +62,59 @@ TEST_F(Directory, ARevocationTakesEffectAtOnce) {
   EXPECT_EQ(hear(signed_report()), EdgeStanding::kRevoked);
 }
 
+class Pool : public Directory {
+ protected:
+  EdgeStanding hear_of(const EdgeCredential& replica) {
+    report_.certificate = replica.certificate;
+    ++report_.serial;
+    std::array<std::uint8_t, kMaxDatagram> buffer{};
+    const auto sent = sign_report(real_crypto(), real_crypto().event_key(replica.secret), report_);
+    const auto came = decode(kEvent.channel, ByteView{buffer}.first(encode(kEvent.channel, sent, buffer)));
+    return hear(std::get<SignedEdgeReport>(came.value()));
+  }
+  EdgeCredential replica(const std::string& id) { return *pool_.replica(real_crypto(), id, {4}); }
+
+  PoolCredential pool_ = *PoolCredential::issue(real_crypto(), kEvent, "eu", kExpiry, {3});
+};
+
+TEST_F(Pool, AReplicaIsRevokedAloneOrWithItsPool) {
+  const auto namesake = *EdgeCredential::issue(real_crypto(), kEvent, "eu.own", kExpiry, {2});
+  for (const auto& each : {replica("a"), replica("b"), namesake})
+    ASSERT_EQ(hear_of(each), EdgeStanding::kListed);
+  edges_.revoke({"eu.a"});
+  EXPECT_EQ(hear_of(replica("a")), EdgeStanding::kRevoked);
+  EXPECT_EQ(hear_of(replica("b")), EdgeStanding::kListed);
+  edges_.revoke({"eu"});
+  EXPECT_EQ(edges_.reports().size(), 1);
+  EXPECT_EQ(hear_of(replica("c")), EdgeStanding::kRevoked);
+  EXPECT_EQ(hear_of(namesake), EdgeStanding::kListed);
+}
+
+TEST_F(Pool, CertifiesNoOtherNameAndNoLaterExpiry) {
+  pool_.name = "us";
+  EXPECT_EQ(hear_of(replica("a")), EdgeStanding::kForged);
+  pool_.name = "eu";
+  pool_.expires += 1h;
+  EXPECT_EQ(hear_of(replica("a")), EdgeStanding::kForged);
+}
+
+TEST_F(Pool, AReplicaCertifiesNobody) {
+  const EdgeCredential parent = replica("a");
+  pool_ = {"eu", kExpiry, {parent.certificate.key, parent.certificate.signature}, parent.secret};
+  EXPECT_EQ(hear_of(replica("b")), EdgeStanding::kForged);
+}
+
+TEST_F(Pool, OnlyAReplicaItselfCanWriteItsTicket) {
+  EdgeCredential own = replica("a");
+  const auto read = [&] {
+    return read_replica_ticket(real_crypto(), kEvent.channel, write_replica_ticket(real_crypto(), own));
+  };
+  EXPECT_EQ(read().value().name, "eu.a");
+  own.secret = {5};
+  EXPECT_FALSE(read());
+  EXPECT_FALSE(read_replica_ticket(real_crypto(), kEvent.channel, "replica:AAAA"));
+}
+
 TEST_F(Directory, AListFromAnOldDiskKeepsAnEdgeOutOnlyUntilItIsCorrected) {
   edges_.suspend({"paris-1"});
   EXPECT_EQ(hear(signed_report()), EdgeStanding::kUnproven);

@@ -21,6 +21,8 @@ export type PlayerState =
   | "outdated"
   // The event is carried for a site's own player.
   | "elsewhere"
+  // The page is of another protocol version than the servers, and reloads itself.
+  | "version"
   // The ticket is missing, bad or in use.
   | "refused"
   | "ended"

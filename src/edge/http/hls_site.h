@@ -29,6 +29,9 @@ class HlsSite {
       std::function<Standing(const ticket::Ticket& ticket, Instant until, tracking::Door::Use use)>;
   void set_seat_check(SeatCheck holds) { holds_ = std::move(holds); }
   [[nodiscard]] http::Response respond(Instant host_time, EventTime now, const http::Request& request);
+  [[nodiscard]] bool has_playlist() {
+    return ladder_.is_on() ? ladder_.playlist(kHlsPlaylistName).has_value() : hls_.is_playable();
+  }
   // How long players may go on asking for what is there now. They are some chunks behind.
   [[nodiscard]] Duration still_wanted(Instant host_time) const;
 

@@ -22,6 +22,7 @@ PageSite::PageSite(const ChannelId& channel, DoorSocket doors)
       doors_(std::move(doors)) {
   doors_.add(stream_.door());
   doors_.add(hls_door_);
+  description_["protocol"] = kProtocolVersion;
   restart_hls();
 }
 

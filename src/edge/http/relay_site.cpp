@@ -28,7 +28,15 @@ struct RelaySite::Site {
   std::atomic<bool> has_past = false;
   std::atomic<Instant> replay_heard = kLongAgo;  // When an origin last offered one.
 
+  std::atomic<bool> closes_connections = false;
+
   http::Response respond(const http::Request& request) {
+    http::Response response = route(request);
+    response.closes = closes_connections;
+    return response;
+  }
+
+  http::Response route(const http::Request& request) {
     if (is_closed && !request.path.starts_with(StreamSite::kRoot))
       return {.status = 503, .body = "this server is stopping\n"};
     if (request.path.starts_with(NetSite::kRoot)) return net.respond(host_now(), request.path);
@@ -69,6 +77,8 @@ struct RelaySite::Site {
     if (page.past() != nullptr) note_past(page.past()->store());
     const std::scoped_lock lock{stats_mutex};
     stats = page.stats(now);
+    stats.has_playlist = page.hls().has_playlist();
+    stats.is_cut_off = feed.outage() == Outage::kCutOff;
   }
 };
 
@@ -166,6 +176,8 @@ void RelaySite::resume() {
     if (site->page.past() != nullptr) site->page.past()->set_drained(false);
   });
 }
+
+void RelaySite::set_closes_connections(bool closes) { site_->closes_connections = closes; }
 
 void RelaySite::end_streams() {
   server_->http().post([site = site_] { site->stream.end_streams(); });

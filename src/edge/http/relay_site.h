@@ -30,6 +30,8 @@ class RelaySite {
   // HTTP streams are told to leave, and none is opened until resume().
   void drain();
   void resume();
+  // After each answer, so that a load balancer can give the next request to another server.
+  void set_closes_connections(bool closes);
   void end_streams();
   // While no relay feeds it: what the trackers say of the event. HLS then answers 503, unless it has that
   // event's end.

@@ -165,6 +165,8 @@ class StreamSite {
 struct SiteStats : StreamSite::Stats {
   Experience experience;  // Without the past's bytes, and those sent in all.
   std::uint64_t hls_bytes = 0;
+  bool has_playlist = false;
+  bool is_cut_off = false;
 };
 
 }  // namespace mixcast

@@ -11,9 +11,13 @@ namespace mixcast {
 // behind one port.
 class Feeder final : public Node {
  public:
-  // `survey` is called before each round of reports.
-  Feeder(Node& relay, Registration& registration, std::function<void(Instant, bool draining)> survey)
-      : relay_(relay), registration_(registration), survey_(std::move(survey)) {}
+  // `survey` is called before each round of reports. After a stop, the relay goes on while `lingers`.
+  Feeder(Node& relay, Registration& registration, std::function<void(Instant, bool draining)> survey,
+         std::function<bool(Instant)> lingers = {})
+      : relay_(relay),
+        registration_(registration),
+        survey_(std::move(survey)),
+        lingers_(std::move(lingers)) {}
 
   void handle_datagram(Instant now, const Datagram& datagram) override {
     // A page belongs at a shard. It would take the feeder for a viewer, whose lanes are free, and keep them.
@@ -26,6 +30,7 @@ class Feeder final : public Node {
       next_survey_ = now + tracking::kEdgeReportPeriod;
       survey_(now, draining_);
     }
+    if (now >= stop_at_ && lingers_ && lingers_(now)) stop_at_ = next_survey_;
     if (now >= stop_at_) {
       stop_at_ = kNever;
       relay_.handle_stop(now);
@@ -53,6 +58,7 @@ class Feeder final : public Node {
   Node& relay_;
   Registration& registration_;
   std::function<void(Instant, bool)> survey_;
+  std::function<bool(Instant)> lingers_;
   Instant next_survey_ = kLongAgo;
   Instant stop_at_ = kNever;
   bool draining_ = false;

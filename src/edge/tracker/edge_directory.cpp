@@ -66,9 +66,18 @@ void EdgeDirectory::set_revoked(const std::vector<std::uint64_t>& tags) {
   const std::size_t known = revoked_.size();
   revoked_.insert(tags.begin(), tags.end());
   if (revoked_.size() == known) return;
-  std::erase_if(edges_, [&](const auto& edge) {
-    return std::ranges::count(tags, tag_of_edge(crypto_, edge.first)) > 0;
+  std::erase_if(edges_, [&](const auto& edge) { return is_revoked(edge.second.report.certificate); });
+}
+
+bool EdgeDirectory::is_revoked(const EdgeCertificate& certificate) const {
+  return std::ranges::any_of(names_of(certificate), [&](const std::string& name) {
+    return revoked_.contains(tag_of_edge(crypto_, name));
   });
+}
+
+bool EdgeDirectory::is_suspended(const EdgeCertificate& certificate) const {
+  return std::ranges::any_of(names_of(certificate),
+                             [&](const std::string& name) { return suspended_.contains(name); });
 }
 
 void EdgeDirectory::revoke(const std::set<std::string>& names) {
@@ -77,7 +86,7 @@ void EdgeDirectory::revoke(const std::set<std::string>& names) {
 
 void EdgeDirectory::suspend(const std::set<std::string>& names) {
   suspended_ = names;
-  for (const std::string& name : names) edges_.erase(name);
+  std::erase_if(edges_, [&](const auto& edge) { return is_suspended(edge.second.report.certificate); });
 }
 
 EdgeStanding EdgeDirectory::hear(Instant now, const Event& event, const Address& from,
@@ -88,8 +97,8 @@ EdgeStanding EdgeDirectory::hear(Instant now, const Event& event, const Address&
   if (!familiar && !verifications_.take(now, from)) return EdgeStanding::kUnproven;
   if (!is_authentic(crypto_, channel_, held)) return EdgeStanding::kForged;
   if (event.wall_clock >= certificate.expires) return EdgeStanding::kExpired;
-  if (revoked_.contains(tag_of_edge(crypto_, certificate.name))) return EdgeStanding::kRevoked;
-  if (suspended_.contains(certificate.name)) return EdgeStanding::kUnproven;
+  if (is_revoked(certificate)) return EdgeStanding::kRevoked;
+  if (is_suspended(certificate)) return EdgeStanding::kUnproven;
   if (known != edges_.end() && !familiar && now - known->second.heard <= kSilence)
     return EdgeStanding::kNameInUse;
   if (familiar && held.report.token == known->second.report.token &&

@@ -72,6 +72,8 @@ class EdgeDirectory {
     [[nodiscard]] int room(Instant now) const;
   };
 
+  [[nodiscard]] bool is_revoked(const EdgeCertificate& certificate) const;
+  [[nodiscard]] bool is_suspended(const EdgeCertificate& certificate) const;
   [[nodiscard]] std::size_t draw_shard(Instant now, const Entry& entry);
 
   const Crypto& crypto_;

@@ -63,7 +63,8 @@ Refusal TicketDesk::admit(Instant now, const Event& event, const Address& from, 
     seat = check(now, event, from, request);
   }
   if (seat && (*seat)->second.relay && event.revoked_edges &&
-      event.revoked_edges->contains((*seat)->second.edge))
+      std::ranges::any_of((*seat)->second.edge,
+                          [&](std::uint64_t tag) { return event.revoked_edges->contains(tag); }))
     seat = tl::unexpected{Flaw::kExpired};
   if (seat && (*seat)->second.owes_handover && !event.has_ended) {
     (*seat)->second.owes_handover = !take_handover(now, (*seat)->second.handovers);
@@ -149,8 +150,12 @@ TicketDesk::Found TicketDesk::check(Instant now, const Event& event, const Addre
                                     const Request& request) {
   const auto text = ticket::open(crypto_, secrets_->envelopes(), request.cookie.mac, *request.ticket);
   if (!text) return tl::unexpected{Flaw::kMissing};
-  const auto valid = ticket::read_ticket(crypto_, secrets_->issuer(), channel_,
-                                         std::string{text->begin(), text->end()}, event.wall_clock);
+  const std::string token{text->begin(), text->end()};
+  const auto replica = event.revoked_edges ? read_replica_ticket(crypto_, channel_, token) : std::nullopt;
+  if (replica && event.wall_clock >= replica->expires) return tl::unexpected{Flaw::kExpired};
+  const auto valid =
+      replica ? ticket::Ticket{replica->name, replica->expires, true}
+              : ticket::read_ticket(crypto_, secrets_->issuer(), channel_, token, event.wall_clock);
   if (!valid) return tl::unexpected{valid.error()};
 
   const auto found = seats_.try_emplace(secrets_->tag_of(crypto_, valid->seat)).first;
@@ -180,7 +185,8 @@ TicketDesk::Found TicketDesk::check(Instant now, const Event& event, const Addre
           .owes_handover = owes_handover};
   if (valid->relay) {
     seat.relay = request.ticket->sender;
-    seat.edge = tag_of_edge(crypto_, valid->seat);
+    seat.edge = {tag_of_edge(crypto_, valid->seat),
+                 tag_of_edge(crypto_, replica ? names_of(*replica).back() : valid->seat)};
   }
   by_address_[from] = found;
   return found;

@@ -73,9 +73,9 @@ class TicketDesk {
     ticket::SignedPass pass{};
     Digest ticket{};
     TokenBucket handovers;
-    bool owes_handover = false;  // Its holder came after the End, and has had no pass.
-    std::optional<Key> relay;    // To seal the secrets to.
-    std::uint64_t edge = 0;      // For a relay, the tag of its subject.
+    bool owes_handover = false;           // Its holder came after the End, and has had no pass.
+    std::optional<Key> relay;             // To seal the secrets to.
+    std::array<std::uint64_t, 2> edge{};  // For a relay, the tags of its subject and of any pool.
   };
   using Seats = std::map<std::uint64_t, Seat>;
   using Found = tl::expected<Seats::iterator, ticket::Flaw>;

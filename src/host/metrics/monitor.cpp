@@ -28,12 +28,16 @@ void Monitor::update(Vitals vitals) {
 }
 
 http::Response Monitor::Site::respond(const http::Request& request) {
-  if (host_now() - updated > kStaleAfter) vitals.ailment = "the main loop is stuck";
+  if (host_now() - updated > kStaleAfter) vitals.ailment = vitals.unreadiness = "the main loop is stuck";
   if (request.path == "/metrics") {
     return {.type = "text/plain; version=0.0.4; charset=utf-8", .body = to_exposition(role, vitals)};
   }
   if (request.path == "/healthz") {
     return {.status = vitals.ailment ? 503 : 200, .body = vitals.ailment.value_or("ok") + "\n"};
+  }
+  if (request.path == "/readyz") {
+    const std::string why_not = vitals.unreadiness.value_or(vitals.ailment.value_or(""));
+    return {.status = why_not.empty() ? 200 : 503, .body = (why_not.empty() ? "ready" : why_not) + "\n"};
   }
   return http::not_found();
 }

@@ -33,6 +33,8 @@ struct Vitals {
   std::vector<Metric> metrics;
   std::optional<std::string> ailment;  // Why it is not healthy.
   std::vector<Histogram> histograms;
+  // For a role that knows better than its health whether to be sent viewers: empty, or why not.
+  std::optional<std::string> unreadiness;
 
   // Takes on the figures of a part, but not its ailment.
   void add(const Vitals& part) {

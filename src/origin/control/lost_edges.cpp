@@ -23,15 +23,25 @@ std::vector<std::string> LostEdges::review(const std::vector<tracking::EdgeRepor
                                            const std::function<bool(const std::string&)>& is_revoked) {
   std::set<std::string> lost = expected_;
   std::set<std::string> expected;
+  std::vector<std::string> grown_pools;
   for (const tracking::EdgeReport& edge : listed) {
     const std::string& name = edge.certificate.name;
     const bool stops = edge.first_shard.port == Registration::kPortAfterStop;
     lost.erase(name);
     if (!stops) expected.insert(name);
-    if (stops ? present_.erase(name) > 0 : present_.insert(name).second)
-      news_.push_back(fmt::format("edge {} has {}", name, stops ? "been stopped" : "joined"));
+    if (!(stops ? present_.erase(name) > 0 : present_.insert(name).second)) continue;
+    news_.push_back(fmt::format("edge {} has {}", name, stops ? "been stopped" : "joined"));
+    if (edge.certificate.pool && !stops && !expected_.contains(name))
+      grown_pools.push_back(names_of(edge.certificate).back() + ".");
   }
-  std::erase_if(lost, is_revoked);
+  // A replica does not come back under its name. A new one takes its place.
+  for (const std::string& pool : grown_pools) {
+    if (const auto first = lost.lower_bound(pool); first != lost.end() && first->starts_with(pool))
+      lost.erase(first);
+  }
+  std::erase_if(lost, [&](const std::string& name) {
+    return is_revoked(name) || is_revoked(name.substr(0, name.find('.')));
+  });
   expected.insert(lost.begin(), lost.end());
   if (std::exchange(expected_, expected) != expected) {
     worker_.post([this, text = fmt::format("{}\n", fmt::join(expected, "\n"))](const std::stop_token&) {

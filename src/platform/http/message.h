@@ -64,6 +64,7 @@ struct Response {
   std::string body;
   std::optional<SharedBody> shared_body;  // In place of `body`.
   bool gzipped = false;
+  bool closes = false;   // The connection, even if the client would keep it.
   std::string location;  // Of a redirection.
   std::string cache;     // Replaces the server's Cache-Control.
   Fields fields;         // More headers.

@@ -207,7 +207,7 @@ Task Worker::converse(std::shared_ptr<Connection> connection) {
     const Response response = co_await respond_in_time(*connection, head->request);
     places_.touch(connection.get());
     if (response.stream) connection->make_lasting();
-    const bool more = head->keep_alive && !response.stream;
+    const bool more = head->keep_alive && !response.stream && !response.closes;
     const bool has_body = head->request.method != "HEAD";
     const std::string_view body = has_body ? body_of(response) : "";
     if (response.stream && has_body) {

@@ -15,22 +15,31 @@ namespace mixcast {
 namespace {
 
 std::atomic<bool> requested = false;
+std::atomic<int> notice_seconds = 0;
+std::atomic<bool> has_notice = false;
 std::atomic<bool> hung_up = false;
 std::atomic<const char*> last_words = nullptr;
 
+void terminate() {
+  const int saved_errno = errno;
+  const itimerval grace{.it_value = {.tv_sec = 1, .tv_usec = 500'000}};
+  if (!requested) setitimer(ITIMER_REAL, &grace, nullptr);
+  request_stop();
+  errno = saved_errno;
+}
+
 void on_overdue(int /*signal*/) {
+  if (has_notice && !requested) return terminate();
   pollfd log{STDERR_FILENO, POLLOUT};
   if (const char* line = last_words; line != nullptr && poll(&log, 1, 0) > 0)
     std::ignore = write(STDERR_FILENO, line, std::strlen(line));
   _exit(0);
 }
 
-void on_terminate(int /*signal*/) {
-  const int saved_errno = errno;
-  const itimerval grace{.it_value = {.tv_sec = 1, .tv_usec = 500'000}};
-  if (!requested) setitimer(ITIMER_REAL, &grace, nullptr);
-  request_stop();
-  errno = saved_errno;
+void on_terminate(int signal) {
+  if (signal != SIGTERM || notice_seconds == 0 || requested || has_notice.exchange(true)) return terminate();
+  const itimerval notice{.it_value = {.tv_sec = notice_seconds}};
+  setitimer(ITIMER_REAL, &notice, nullptr);
 }
 
 }  // namespace
@@ -49,6 +58,10 @@ void handle_signals() {
 }
 
 void set_last_words(const char* line) { last_words = line; }
+
+void put_off_termination(int seconds) { notice_seconds = seconds; }
+
+bool termination_is_due() { return has_notice || requested; }
 
 void survive_hangups() {
   std::signal(SIGHUP, [](int) { hung_up = true; });

@@ -6,6 +6,10 @@ namespace mixcast {
 // A closed pipe and a file size limit become errors instead of signals.
 void handle_signals();
 
+// From now on the first SIGTERM only sets termination_is_due(), and requests the stop so much later.
+void put_off_termination(int seconds);
+[[nodiscard]] bool termination_is_due();
+
 // A line for stderr, in case the process has to be ended so. It must be a constant. Null takes it back.
 void set_last_words(const char* line);
 

@@ -291,8 +291,12 @@ template <typename Io>
 void layout(Io& io, Field<Io, SignedEdgeReport>& held) {
   layout(io, held.report);
   io.bytes(held.signature);
-  io.last_flags(held.wanted);
+  auto& pool = held.report.certificate.pool;
+  io.last_flags(held.wanted, pool);
   if (held.wanted) layout(io, *held.wanted);
+  if (!pool) return;
+  io.bytes(pool->key);
+  io.bytes(pool->signature);
 }
 
 template <typename Io>
