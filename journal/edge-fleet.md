@@ -27,4 +27,5 @@ It must not fail at all edges at once, or the balancer has nothing left. So a fu
 
 A redirection was the first idea for HLS players. But a player may reload the URL that it was given, and that edge is about to go. Only a shared host name moves players.
 So the edge fails `/readyz`, serves on, and closes each connection after its answer, since a balancer of connections never moves one that is kept alive.
-It is off by default, because the documented stop takes 2 s.
+The first run of the test found that a player can get a playlist from one edge, and ask another for its newest chunk a moment too early. That was a 404, and is now held until the chunk is there.
+The drain is off by default, because the documented stop takes 2 s.

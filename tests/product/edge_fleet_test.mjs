@@ -2,13 +2,19 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
+import { Agent, get as httpGet } from "node:http";
 import { connect, createServer } from "node:net";
+import { text } from "node:stream/consumers";
 import { describe, it } from "node:test";
 
 import { credentialFor, flowing, startViewer } from "./edges.mjs";
 import { getJson, Show, sleep, until } from "./harness.mjs";
 
-const startShow = (show, ...flags) => show.broadcast("--input", "test", "--no-port-mapping", ...flags);
+async function startShow(show, seconds, ...flags) {
+  await show.makeClip("part.ts", 10);
+  assert.equal(await show.ffmpeg(`-stream_loop ${seconds / 10} -i part.ts -c copy clip.ts`).exited, 0);
+  await show.broadcast("--input", "clip.ts", "--no-port-mapping", ...flags);
+}
 
 function startReplica(show, credential, ...flags) {
   const host = show.newHost();
@@ -35,22 +41,32 @@ async function startBalancer(show, replicas) {
   return `http://${server.address().address}:8080/`;
 }
 
+// Like a browser, it asks again if a connection that it has kept turns out to be closed.
+function download(url, agent) {
+  return new Promise((resolve, reject) => {
+    const request = httpGet(url, { agent }, (answer) => text(answer).then((body) => resolve({ status: answer.statusCode, body }), reject));
+    request.on("error", (error) => (request.reusedSocket ? resolve(download(url, agent)) : reject(error)));
+  });
+}
+
 // It gives up at the first failure. `stop()` resolves to the numbers of its chunks.
 function startHlsPlayer(url) {
   let plays = true;
+  const agent = new Agent({ keepAlive: true });
   const get = async (file) => {
-    const answer = await fetch(url + file);
-    const body = await answer.text();
-    assert.equal(answer.status, 200, `${file}: ${body.slice(0, 100)}`);
+    const { status, body } = await download(url + file, agent);
+    assert.equal(status, 200, `${file}: ${body.slice(0, 100)}`);
     return body;
   };
   const play = async () => {
     const taken = [];
     for (; plays; await sleep(500)) {
-      const listed = (await get("live.m3u8")).match(/^\d+\.ts$/gm).map((name) => parseInt(name));
-      for (const number of listed.filter((each) => each > (taken.at(-1) ?? listed.at(-2)))) {
-        await get(`${number}.ts`);
-        taken.push(number);
+      const playlist = await get("live.m3u8");
+      const first = Number(playlist.match(/MEDIA-SEQUENCE:(\d+)/)[1]);
+      for (const [index, name] of playlist.match(/^[^#].*\.ts$/gm).entries()) {
+        if (first + index <= (taken.at(-1) ?? first + 1)) continue;
+        await get(name);
+        taken.push(first + index);
       }
     }
     return taken;
@@ -63,12 +79,12 @@ function startHlsPlayer(url) {
 describe("a pool of edges", { concurrency: true }, () => {
   it("grows with its load, is replaced edge by edge, and shrinks, and nobody misses video", () =>
     Show.of(async (show) => {
-      await startShow(show, "--delay-ms", 4000);
+      await startShow(show, 280, "--delay-ms", 4000);
       const pool = await credentialFor(show, "eu", "--pool");
       const replicas = [];
       let serial = 0;
       const grow = () => {
-        const replica = startReplica(show, pool, "--replica", `r${++serial}`, "--viewers-per-shard", 5, "--drain-seconds", 60);
+        const replica = startReplica(show, pool, "--replica", `r${++serial}`, "--viewers-per-shard", 5, "--drain-seconds", 600);
         replicas.push(replica);
         return until("the new replica is ready", replica.isReady, 60);
       };
@@ -100,7 +116,7 @@ describe("a pool of edges", { concurrency: true }, () => {
 
   it("needs no tickets of its own, and is revoked replica by replica, or as a whole", () =>
     Show.of(async (show) => {
-      await startShow(show, "--tickets");
+      await startShow(show, 90, "--tickets");
       const pool = await credentialFor(show, "eu", "--pool");
       const office = show.mixcast("edge-credential", "minted", "--from-pool", pool);
       assert.equal(await office.exited, 0, office.err);

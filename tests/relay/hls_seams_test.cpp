@@ -110,6 +110,11 @@ TEST(HlsSeams, AnotherServersNameLeadsToTheOwnChunk) {
   EXPECT_EQ(answer.cache, "no-store");
   EXPECT_EQ(get(answer.location).status, 200);
   EXPECT_EQ(get(names_in(early).at(2)).status, 404);
+  // The other server may also be ahead.
+  const SegmentId newest = early.listed().back().first;
+  EXPECT_GT(get(fmt::format("{}.ts", newest + kGop)).hold, 0s);
+  EXPECT_EQ(get(fmt::format("{}.ts", newest + 100'000)).hold, 0s);
+  EXPECT_EQ(get(names_in(early).at(2)).hold, 0s);
 }
 
 void expect_steady(const Hls& hls) {

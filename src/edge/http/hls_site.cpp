@@ -1,5 +1,7 @@
 #include "edge/http/hls_site.h"
 
+#include <charconv>
+
 #include "edge/tracker/seat_registry.h"
 #include "host/event_link.h"
 #include "protocol/ticket/jwt.h"
@@ -32,6 +34,15 @@ http::Response no_issuer() {
 }
 
 std::string_view file_of(std::string_view path) { return path.substr(path.rfind('/') + 1); }
+
+// Another server may play a few seconds ahead of this one.
+bool is_soon_listed(const Hls* stream, std::string_view file) {
+  constexpr SegmentId kMostAhead = 2000;  // A chunk is named after its first segment.
+  SegmentId number = 0;
+  std::from_chars(file.data(), file.data() + file.size(), number);
+  const std::vector<HlsChunk> listed = stream != nullptr ? stream->listed() : std::vector<HlsChunk>{};
+  return !listed.empty() && number > listed.back().first && number <= listed.back().first + kMostAhead;
+}
 
 }  // namespace
 
@@ -139,6 +150,8 @@ http::Response HlsSite::serve(Instant now, std::string_view name, const http::Re
   if (chunk != nullptr) return {.type = "video/mp2t", .shared_body = http::SharedBody{*chunk, chunk}};
   // Behind one host name, the playlist may have been another server's.
   const HlsChunk* own = stream_at(name) != nullptr ? stream_at(name)->counterpart_of(file_of(name)) : nullptr;
+  if (own == nullptr && is_soon_listed(stream_at(name), file_of(name)))
+    return held(http::not_found(), kMaxDelay, 50ms);
   if (own == nullptr || own->name == file_of(name)) return http::not_found();
   return {.status = 302, .location = own->name};
 }
