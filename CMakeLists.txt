@@ -43,7 +43,7 @@ endfunction()
 
 include_directories(src ${PROJECT_SOURCE_DIR})
 add_subdirectory(web)
-mixcast_layer(mixcast_base src/base DEPENDS fmt::fmt nettle sodium)
+mixcast_layer(mixcast_base src/base DEPENDS fmt::fmt nettle sodium crypto)
 mixcast_layer(mixcast_media src/media DEPENDS mixcast_base)
 mixcast_layer(mixcast_protocol src/protocol DEPENDS mixcast_media isal ssl crypto)
 mixcast_layer(mixcast_http src/platform/http DEPENDS mixcast_base mixcast_web Threads::Threads curl ssl crypto)

@@ -35,8 +35,9 @@ class EdgeHost {
     for (int i = 0; i < config_.shards; ++i) {
       auto socket = UdpSocket::bind(tracking::shard_at(options_.listen, i));
       if (!socket) return fail("--listen: {}", socket.error());
-      shards_.emplace_back(std::move(*socket), ShardConfig{channel_, wall_clock(), config_.shard_uplink(),
-                                                           config_.viewers_per_shard, false, trackers_});
+      shards_.emplace_back(std::move(*socket),
+                           ShardConfig{channel_, wall_clock(), config_.shard_uplink(),
+                                       config_.viewers_per_shard, false, trackers_, CpuBudget::kChannelCost});
     }
     return {};
   }

@@ -2,9 +2,11 @@
 
 #include <sys/eventfd.h>
 
+#include "base/crypto/gcm.h"
 #include "platform/net/loop.h"
 #include "platform/os/stop.h"
 #include "protocol/webrtc/gateway.h"
+#include "protocol/webrtc/records.h"
 
 namespace mixcast {
 namespace {
@@ -12,6 +14,13 @@ namespace {
 constexpr Duration kBusyMemory = 1s;
 // For a thread that is held up. Older ones could not be played any more.
 constexpr std::size_t kMaxWaitingSegments = 1024;
+
+// A DTLS record with one SCTP chunk of 16 bytes. That is a SACK without gaps, which a browser sends for every
+// second packet and which tells us nothing, since we never send again. A heartbeat may be as long, but a
+// channel that carries statuses needs none.
+constexpr std::size_t kBareAcknowledgement = rtc::Records::kOverhead + 12 + 16;
+// See UdpSocket::send_in_trains().
+constexpr int kLanesForTrains = 20 * wire::kLanes;
 
 Duration thread_cpu_time() {
   timespec clock{};
@@ -50,7 +59,8 @@ ShardThread::Status ShardThread::status() {
 void ShardThread::run(const std::stop_token& abandoned, const ShardConfig& config) {
   leave_signals_to_others();
   socket_.answer_from_address_asked();
-  Shard shard{host_now(), real_crypto(), config, fresh_seed()};
+  socket_.ignore(rtc::Records::kApplicationData, kBareAcknowledgement);
+  Shard shard{host_now(), server_crypto(), config, fresh_seed()};
   // Twice the viewers, since a channel outlasts its viewer.
   rtc::Gateway gateway{shard, real_crypto(), 2 * config.max_viewers, fresh_seed(),
                        std::bind_front(&Shard::counts_in, &shard)};
@@ -79,8 +89,10 @@ void ShardThread::read_mail(Shard& shard, Duration slept) {
     mail.conditions->busy = busy_;
     mail.conditions->busy_beside = not_waited_for(mail.conditions->busy_beside, busy_ - cpu_);
     shard.update(now, *mail.conditions);
+    const ShardStats stats = shard.stats();
+    socket_.send_in_trains(stats.lanes >= kLanesForTrains);
     const std::scoped_lock relock{mutex_};
-    status_ = {shard.stats(), busy_, now, cpu_};
+    status_ = {stats, busy_, now, cpu_};
   }
   for (const auto& [body, seal] : mail.segments) shard.add(now, *body, seal);
 }

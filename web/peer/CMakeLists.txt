@@ -13,7 +13,7 @@ set(patterns base media protocol viewer/wasm)
 list(TRANSFORM patterns REPLACE "(.+)" "${root}/src/\\1/*.cpp")
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${patterns})
 # A browser brings its own DTLS and SCTP.
-list(FILTER sources EXCLUDE REGEX /src/protocol/webrtc/)
+list(FILTER sources EXCLUDE REGEX "/src/(protocol/webrtc/|base/crypto/gcm)")
 set(page_sources ${sources})
 set(of_page "/src/(protocol/delivery|viewer/wasm/page)/")
 list(FILTER page_sources INCLUDE REGEX ${of_page})

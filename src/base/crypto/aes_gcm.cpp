@@ -6,21 +6,14 @@
 namespace mixcast {
 namespace {
 
-// Four zero bytes, then the counter, big-endian.
-std::array<std::uint8_t, GCM_IV_SIZE> expand(std::uint64_t nonce) {
-  std::array<std::uint8_t, GCM_IV_SIZE> bytes{};
-  for (std::size_t i = bytes.size(); nonce != 0; nonce >>= 8) bytes[--i] = static_cast<std::uint8_t>(nonce);
-  return bytes;
-}
-
 void sodium_seal(const Key& key, std::uint64_t nonce, ByteView associated, ByteSpan box) {
   crypto_aead_aes256gcm_encrypt(box.data(), nullptr, box.data(), box.size() - sizeof(Tag), associated.data(),
-                                associated.size(), nullptr, expand(nonce).data(), key.data());
+                                associated.size(), nullptr, noise_nonce(nonce).data(), key.data());
 }
 
 bool sodium_open(const Key& key, std::uint64_t nonce, ByteView associated, ByteSpan box) {
   return crypto_aead_aes256gcm_decrypt(box.data(), nullptr, nullptr, box.data(), box.size(),
-                                       associated.data(), associated.size(), expand(nonce).data(),
+                                       associated.data(), associated.size(), noise_nonce(nonce).data(),
                                        key.data()) == 0;
 }
 
@@ -29,7 +22,7 @@ Tag nettle_crypt(decltype(&gcm_aes256_encrypt) crypt, const Key& key, std::uint6
                  ByteView associated, ByteSpan box) {
   gcm_aes256_ctx state;
   gcm_aes256_set_key(&state, key.data());
-  gcm_aes256_set_iv(&state, GCM_IV_SIZE, expand(nonce).data());
+  gcm_aes256_set_iv(&state, GCM_IV_SIZE, noise_nonce(nonce).data());
   gcm_aes256_update(&state, associated.size(), associated.data());
   crypt(&state, box.size() - sizeof(Tag), box.data(), box.data());
   Tag tag;
@@ -50,6 +43,13 @@ constexpr AesGcm kSodium{sodium_seal, sodium_open};
 constexpr AesGcm kNettle{nettle_seal, nettle_open};
 
 }  // namespace
+
+std::array<std::uint8_t, 12> noise_nonce(std::uint64_t counter) {
+  std::array<std::uint8_t, GCM_IV_SIZE> bytes{};
+  for (std::size_t i = bytes.size(); counter != 0; counter >>= 8)
+    bytes[--i] = static_cast<std::uint8_t>(counter);
+  return bytes;
+}
 
 const AesGcm& aes_gcm() {
   static const bool available = sodium_init() >= 0 && crypto_aead_aes256gcm_is_available() != 0;

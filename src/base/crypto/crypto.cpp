@@ -32,7 +32,7 @@ Digest in_context(std::string_view context, ByteView message) {
 
 class Sodium final : public Crypto {
  public:
-  Sodium() { MIXCAST_CHECK(sodium_init() >= 0); }
+  explicit Sodium(const AesGcm& cipher) : cipher_(cipher) { MIXCAST_CHECK(sodium_init() >= 0); }
 
   EventKey event_key(const Seed& seed) const override {
     EventKey key;
@@ -91,19 +91,24 @@ class Sodium final : public Crypto {
 
   void seal(const Key& key, std::uint64_t nonce, ByteView associated, ByteSpan box) const override {
     MIXCAST_CHECK(box.size() >= kTagBytes);
-    aes_gcm().seal(key, nonce, associated, box);
+    cipher_.seal(key, nonce, associated, box);
   }
 
   bool open(const Key& key, std::uint64_t nonce, ByteView associated, ByteSpan box) const override {
-    return box.size() >= kTagBytes && aes_gcm().open(key, nonce, associated, box);
+    return box.size() >= kTagBytes && cipher_.open(key, nonce, associated, box);
   }
+
+ private:
+  AesGcm cipher_;
 };
 
 }  // namespace
 
 const Crypto& real_crypto() {
-  static const Sodium crypto;
+  static const Sodium crypto{aes_gcm()};
   return crypto;
 }
+
+std::unique_ptr<const Crypto> crypto_with(const AesGcm& cipher) { return std::make_unique<Sodium>(cipher); }
 
 }  // namespace mixcast

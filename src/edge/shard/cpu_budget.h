@@ -16,8 +16,8 @@ namespace mixcast {
 class CpuBudget {
  public:
   // Shares of a core for 2.5 Mbit/s, by data channel and by HTTPS.
-  static constexpr double kChannelCost = 0.004;
-  static constexpr double kHttpsCost = 0.0013;
+  static constexpr double kChannelCost = 0.002;
+  static constexpr double kHttpsCost = 0.0004;
 
   struct Sample {
     double busy = 0;  // Over about the last second.

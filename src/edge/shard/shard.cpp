@@ -21,7 +21,8 @@ Shard::Shard(Instant now, const Crypto& crypto, const ShardConfig& config, const
                 .max_viewers = config.max_viewers,
                 .shard_relay = relay_.id(),
                 .registries = config.trackers},
-               seed) {}
+               seed),
+      cpu_(config.usual_cost) {}
 
 void Shard::update(Instant now, const ShardConditions& conditions) {
   tracker_.set_wall_clock(now, conditions.wall_clock);

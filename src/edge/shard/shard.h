@@ -15,6 +15,8 @@ struct ShardConfig {
   int max_viewers = 2000;
   bool omit_media = false;        // For simulations.
   std::vector<Address> trackers;  // The link's.
+  // See CpuBudget. By default that of a driver which sends each packet by itself.
+  double usual_cost = 0.004;
 };
 
 // What a shard's host measures and knows. It tells the shard a few times a second.
@@ -84,7 +86,7 @@ class Shard final : public Node {
   Steering steering_;
   ClimbGate gate_;
   Rung base_ = kWholeStream;
-  CpuBudget cpu_{CpuBudget::kChannelCost};
+  CpuBudget cpu_;
   Instant leave_at_ = kNever;
   bool left_ = false;
   bool finished_ = false;

@@ -21,7 +21,7 @@ constexpr Rate kUsualStream = Rate::kbps(2500);
 
 // Its places are served strictly by rank: relays, captive viewers, and then borrowers. If roots shared the
 // others' queue, an overload would make the whole mesh late, and send all of it to the edge.
-EdgePolicy::EdgePolicy() : Policy({.auctions = wire::kLanes, .head_start = kMaxDelay}) {}
+EdgePolicy::EdgePolicy() : Policy({.auctions = wire::kLanes, .head_start = kMaxDelay, .trains = true}) {}
 
 Rooms EdgePolicy::rooms(Instant /*now*/, int /*auction*/, const Capacity& /*capacity*/) const {
   if (retired_) return {};

@@ -1,28 +1,29 @@
 #pragma once
 
-#include <deque>
-#include <mutex>
-
-#include "platform/http/connection.h"
+#include "platform/http/flusher.h"
 #include "platform/http/message.h"
 
 namespace mixcast::http {
 
-// What waits to be written to one client, as a response's body. Any of the
-// server's threads may fill it.
-class ChunkQueue final : public Stream {
+// What waits to be written to one client, as a response's body. Any of the server's threads may fill it. The
+// Flusher writes all that has gathered at once, and the connection's own task wakes only if the socket is
+// full.
+class ChunkQueue final : public Stream, public std::enable_shared_from_this<ChunkQueue> {
  public:
-  explicit ChunkQueue(const std::shared_ptr<Connection>& connection)
-      : connection_(connection), executor_(connection->executor()) {}
+  // Nothing is written before serve().
+  ChunkQueue(const std::shared_ptr<Connection>& connection, Flusher& flusher, const std::string& head,
+             bool is_websocket);
 
-  void send(std::shared_ptr<const Bytes> chunk) override { add({std::move(chunk), kNever}); }
+  void send(std::shared_ptr<const Bytes> chunk) override { add(std::move(chunk), std::nullopt); }
   void send_within(Duration patience, std::shared_ptr<const Bytes> chunk) override {
-    add({std::move(chunk), steady_now() + patience});
+    add(std::move(chunk), patience);
   }
-  void end() override { add({}); }
+  void end() override { add(nullptr, std::nullopt); }
 
-  // For the connection's own thread. Null after the last, or if the client has left or is too late.
-  asio::awaitable<std::shared_ptr<const Bytes>> take();
+  // These two are for the connection's own thread. The turn that was due then may have been overtaken.
+  void take_turn(Instant due);
+  // Until the last has been written, or the client has left or is too late.
+  Task serve();
 
  private:
   struct Chunk {
@@ -30,15 +31,24 @@ class ChunkQueue final : public Stream {
     Instant latest = kNever;
   };
 
-  void add(Chunk chunk);
-  std::optional<Chunk> pop();
+  void add(std::shared_ptr<const Bytes> bytes, std::optional<Duration> patience);
+  // Returns whether more is waiting.
+  bool take_chunks(Flusher::Bench& bench);
+  void flush(Connection& connection);
 
   std::weak_ptr<Connection> connection_;
-  asio::any_io_executor executor_;
+  Flusher& flusher_;
+  std::shared_ptr<const void> ticket_ = flusher_.ticket();
+  bool is_websocket_;
+  Instant opened_ = steady_now();
+
   std::mutex mutex_;
   std::deque<Chunk> chunks_;
-  bool taker_sleeps_ = false;
+  Instant due_ = kLongAgo;  // Of its next flush. kNever while none is planned.
   bool ended_ = false;
+
+  Bytes unsent_;  // Sealed already.
+  bool finished_ = false;
 };
 
 }  // namespace mixcast::http

@@ -26,6 +26,11 @@ class PlainTransport final : public Transport {
   void write_all(asio::const_buffer bytes, Done done) override {
     asio::async_write(socket_, bytes, std::move(done));
   }
+  std::optional<std::size_t> seal(std::span<const ByteView> parts, ByteSpan wire) override {
+    Writer out{wire};
+    for (const ByteView part : parts) out.bytes(part);
+    return out.size();
+  }
 
  private:
   tcp::socket& socket_;

@@ -7,6 +7,7 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <functional>
+#include <optional>
 
 #include "base/bytes.h"
 #include "base/units.h"
@@ -29,6 +30,12 @@ class Transport {
   virtual void handshake(Done done) = 0;
   virtual void read_some(asio::mutable_buffer buffer, Done done) = 0;
   virtual void write_all(asio::const_buffer bytes, Done done) = 0;
+  // Puts what must go on the socket for these bytes into `wire`, and returns its size. From the first call
+  // on, nothing else may be called.
+  virtual std::optional<std::size_t> seal(std::span<const ByteView> parts, ByteSpan wire) = 0;
+
+  // A client may ask for records of 512 bytes, and each takes up to 85 more.
+  static constexpr std::size_t room_for(std::size_t bytes) { return bytes + bytes / 5 + 256; }
 };
 
 std::unique_ptr<Transport> plain_transport(tcp::socket& socket);
@@ -66,6 +73,7 @@ class Connection {
   [[nodiscard]] bool is_lasting() const { return lasting_; }
   [[nodiscard]] bool is_open() const { return socket_.is_open(); }
   [[nodiscard]] bool client_has_left();
+  [[nodiscard]] tcp::socket& socket() { return socket_; }
   [[nodiscard]] Transport& transport() { return *transport_; }
   [[nodiscard]] asio::any_io_executor executor() { return socket_.get_executor(); }
 

@@ -4,7 +4,7 @@
 #include <boost/asio/detached.hpp>
 #include <boost/asio/use_awaitable.hpp>
 
-#include "platform/http/tls.h"
+#include "platform/http/tls_transport.h"
 
 namespace mixcast::http {
 namespace {

@@ -36,7 +36,8 @@ class Stream {
  public:
   virtual ~Stream() = default;
   virtual void send(std::shared_ptr<const Bytes> chunk) = 0;
-  // A client that has not taken the chunks before this one within `patience` is dropped.
+  // A client that has not taken the chunks before this one within `patience` is dropped. On a busy server
+  // this chunk may wait a little for more.
   virtual void send_within(Duration /*patience*/, std::shared_ptr<const Bytes> chunk) {
     send(std::move(chunk));
   }

@@ -3,7 +3,6 @@
 #include <sys/stat.h>
 
 #include <boost/asio/ssl.hpp>
-#include <boost/asio/write.hpp>
 #include <condition_variable>
 #include <csignal>
 #include <filesystem>
@@ -11,57 +10,10 @@
 #include <thread>
 
 #include "platform/http/certificate.h"
+#include "platform/http/tls_transport.h"
 
 namespace mixcast::http {
 namespace {
-
-struct HandshakeClock {
-  Instant entered = kNever;
-  Duration total{};
-};
-
-HandshakeClock& handshake_clock() {
-  thread_local HandshakeClock clock;
-  return clock;
-}
-
-// OpenSSL tells of each step of a handshake, and of each return from it.
-void time_handshake(const SSL* /*connection*/, int where, int /*outcome*/) {
-  if ((where & (SSL_CB_HANDSHAKE_START | SSL_ST_ACCEPT)) == 0) return;
-  HandshakeClock& clock = handshake_clock();
-  const Instant now = steady_now();
-  clock.entered = std::min(clock.entered, now);
-  if ((where & SSL_CB_EXIT) != 0) clock.total += now - std::exchange(clock.entered, kNever);
-}
-
-class TlsTransport final : public Transport {
- public:
-  TlsTransport(tcp::socket& socket, asio::ssl::context& context) : stream_(socket, context) {}
-
-  void handshake(Done done) override {
-    stream_.async_handshake(asio::ssl::stream_base::server,
-                            [done = std::move(done)](boost::system::error_code error) { done(error, 0); });
-  }
-  void read_some(asio::mutable_buffer buffer, Done done) override {
-    stream_.async_read_some(buffer, std::move(done));
-  }
-  void write_all(asio::const_buffer bytes, Done done) override {
-    asio::async_write(stream_, bytes, std::move(done));
-  }
-
- private:
-  asio::ssl::stream<tcp::socket&> stream_;
-};
-
-// Each connection holds a reference of its own to OpenSSL's context, so this one may go first.
-std::shared_ptr<asio::ssl::context> new_context() {
-  auto context = std::make_shared<asio::ssl::context>(asio::ssl::context::tls_server);
-  SSL_CTX_set_min_proto_version(context->native_handle(), TLS1_2_VERSION);
-  // Otherwise a client could choose one that costs ten times as much.
-  SSL_CTX_set1_groups_list(context->native_handle(), "X25519:P-256");
-  SSL_CTX_set_info_callback(context->native_handle(), time_handshake);
-  return context;
-}
 
 bool is_premature(asio::ssl::context& context) {
   return X509_cmp_current_time(X509_get0_notBefore(SSL_CTX_get0_certificate(context.native_handle()))) > 0;
@@ -123,9 +75,7 @@ class Renewing {
     });
   }
 
-  std::unique_ptr<Transport> transport(tcp::socket& socket) {
-    return std::make_unique<TlsTransport>(socket, *context());
-  }
+  std::unique_ptr<Transport> transport(tcp::socket& socket) { return tls_transport(socket, context()); }
 
   [[nodiscard]] std::shared_ptr<asio::ssl::context> context() const {
     const std::scoped_lock lock{good_->mutex};
@@ -176,8 +126,6 @@ class Renewing {
 };
 
 }  // namespace
-
-Duration time_in_handshakes() { return handshake_clock().total; }
 
 Result<Connection::MakeTransport> transport_for(const std::optional<Certificate>& certificate) {
   if (!certificate) return Connection::MakeTransport{plain_transport};

@@ -20,22 +20,14 @@ std::string acceptance(std::string_view key) {
       std::string{base64.begin(), base64.begin() + size});
 }
 
-std::shared_ptr<const Bytes> message(ByteView payload) {
+std::shared_ptr<const Bytes> message_head(std::uint64_t size) {
   constexpr std::uint8_t kWholeAndBinary = 0x82;
-  const std::uint64_t size = payload.size();
   const int length_bytes = size < 126 ? 0 : size <= UINT16_MAX ? 2 : 8;
   Bytes bytes{kWholeAndBinary, static_cast<std::uint8_t>(length_bytes == 0   ? size
                                                          : length_bytes == 2 ? 126
                                                                              : 127)};
   for (int i = length_bytes; i-- > 0;) bytes.push_back(static_cast<std::uint8_t>(size >> (8 * i)));
-  bytes.insert(bytes.end(), payload.begin(), payload.end());
   return std::make_shared<const Bytes>(std::move(bytes));
-}
-
-Task close_at_first_word(std::shared_ptr<Connection> connection) {
-  std::array<char, 128> goodbye{};
-  co_await connection->read_some(asio::buffer(goodbye));
-  connection->close();
 }
 
 }  // namespace mixcast::http::websocket

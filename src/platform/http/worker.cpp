@@ -7,7 +7,7 @@
 
 #include "platform/http/chunk_queue.h"
 #include "platform/http/guard.h"
-#include "platform/http/tls.h"
+#include "platform/http/tls_transport.h"
 #include "platform/http/websocket.h"
 
 namespace mixcast::http {
@@ -19,7 +19,6 @@ constexpr std::size_t kTlsHandshakeBytes = 5000;  // With a chain of certificate
 constexpr Duration kRequestLimit = 5s;
 constexpr Duration kBodyLimit = 20s;
 constexpr Duration kResponseLimit = 20s;
-constexpr Duration kChunkLimit = 2s;
 constexpr Duration kSweepPeriod = 100ms;
 constexpr Duration kAwaitPeriod = 2ms;
 
@@ -296,26 +295,12 @@ Task Worker::wait_for_bulk_turn(Connection& connection, std::size_t bytes) {
 
 Task Worker::serve_stream(std::shared_ptr<Connection> connection, const Response& response, std::string head,
                           bool is_websocket) {
-  const auto queue = std::make_shared<ChunkQueue>(connection);
-  if (!is_websocket) queue->send(std::make_shared<const Bytes>(head.begin(), head.end()));
+  const auto queue = std::make_shared<ChunkQueue>(connection, flusher_, head, is_websocket);
   {
     const std::scoped_lock lock{service_.turn};
     response.stream(queue);
   }
-  if (is_websocket) {
-    connection->set_deadline(steady_now() + kChunkLimit);
-    co_await connection->write(asio::buffer(head));
-    connection->set_deadline(kNever);
-    asio::co_spawn(context_, websocket::close_at_first_word(connection), asio::detached);
-  }
-  while (auto chunk = co_await queue->take()) {
-    if (is_websocket) chunk = websocket::message(*chunk);
-    connection->set_deadline(steady_now() + kChunkLimit);
-    co_await connection->write(asio::buffer(*chunk));
-    bytes_sent_ += chunk->size();
-    connection->set_deadline(kNever);
-  }
-  if (is_websocket) connection->close();
+  co_await queue->serve();
 }
 
 }  // namespace mixcast::http

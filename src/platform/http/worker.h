@@ -5,6 +5,7 @@
 #include <mutex>
 #include <set>
 
+#include "platform/http/flusher.h"
 #include "platform/http/framing.h"
 #include "platform/http/lobby.h"
 #include "platform/http/pacer.h"
@@ -39,7 +40,9 @@ class Worker {
   void stop() { sweep_timer_.cancel(); }
   [[nodiscard]] asio::io_context& context() { return context_; }
   // Any thread may call it.
-  [[nodiscard]] Load load() const { return {bytes_sent_, bulk_bytes_, busy_, serving_, waiting_}; }
+  [[nodiscard]] Load load() const {
+    return {bytes_sent_ + flusher_.bytes_sent(), bulk_bytes_, busy_, serving_, waiting_};
+  }
 
  private:
   [[nodiscard]] Connection* idlest(const Address& site) const;
@@ -74,6 +77,7 @@ class Worker {
   Duration waited_{};
   asio::io_context context_;  // The connections end with it, so all above outlasts them.
   asio::steady_timer sweep_timer_{context_};
+  Flusher flusher_{context_};
 };
 
 }  // namespace mixcast::http

@@ -1,7 +1,9 @@
 #include "platform/net/udp_socket.h"
 
 #include <fcntl.h>
+#include <linux/filter.h>
 #include <netinet/in.h>
+#include <netinet/udp.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 
@@ -15,6 +17,9 @@ namespace {
 
 // A limit, not an allocation. It holds 30 ms of a full gigabit.
 constexpr int kKernelBufferBytes = 4 << 20;
+
+// Room for the packets of a dozen viewers, which a server may send mixed.
+constexpr std::size_t kBatchOfTrains = 128;
 
 std::atomic<std::uint64_t> failed_send_count = 0;
 
@@ -73,6 +78,17 @@ void set_source(msghdr& header, const Address& source, bool v4) {
   write_control(header, IPPROTO_IPV6, IPV6_PKTINFO, in6_pktinfo{.ipi6_addr = address.v6.sin6_addr});
 }
 
+// sendmmsg() stops at a datagram that it cannot send. Those behind it still have to go.
+void send_each(int fd, std::span<mmsghdr> datagrams) {
+  while (!datagrams.empty()) {
+    const int sent = sendmmsg(fd, datagrams.data(), datagrams.size(), 0);
+    // Its source may be an address that this host no longer has. It gets a second try without.
+    if (sent <= 0 && std::exchange(datagrams.front().msg_hdr.msg_controllen, 0) > 0) continue;
+    if (sent <= 0) ++failed_send_count;
+    datagrams = datagrams.subspan(std::max(1, sent));
+  }
+}
+
 }  // namespace
 
 struct UdpSocket::Batch {
@@ -94,8 +110,63 @@ struct UdpSocket::Batch {
                           .msg_controllen = stamped ? slot.control.size() : 0};
   }
 
-  std::array<mmsghdr, kBatch> headers;
-  std::array<Slot, kBatch> slots;
+  std::vector<mmsghdr> headers = std::vector<mmsghdr>(kBatch);
+  std::vector<Slot> slots = std::vector<Slot>(kBatch);
+};
+
+struct UdpSocket::Trains {
+  static constexpr std::size_t kLongest = 65'000 / kMaxDatagram;
+
+  struct Train {
+    const msghdr* first;
+    std::size_t count;
+    std::array<iovec, kLongest> datagrams;
+    alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(in6_pktinfo)) + CMSG_SPACE(2)> control;
+
+    [[nodiscard]] bool goes_to(const msghdr& next) const {
+      const bool v4 = static_cast<const sockaddr*>(next.msg_name)->sa_family == AF_INET;
+      return std::memcmp(first->msg_name, next.msg_name,
+                         v4 ? offsetof(sockaddr_in, sin_zero) : sizeof(sockaddr_in6)) == 0;
+    }
+    // Only the last may be shorter.
+    [[nodiscard]] bool takes(const msghdr& next) const {
+      return count < kLongest && datagrams[count - 1].iov_len == datagrams[0].iov_len &&
+             next.msg_iov->iov_len <= datagrams[0].iov_len && next.msg_iov->iov_len > 0 &&
+             next.msg_controllen == first->msg_controllen &&
+             std::memcmp(first->msg_control, next.msg_control, next.msg_controllen) == 0;
+    }
+    msghdr header() {
+      msghdr header = *first;
+      if (count == 1) return header;
+      std::memcpy(control.data(), first->msg_control, first->msg_controllen);
+      msghdr rest{.msg_control = &control[first->msg_controllen]};
+      write_control(rest, SOL_UDP, UDP_SEGMENT, static_cast<std::uint16_t>(datagrams[0].iov_len));
+      header.msg_iov = datagrams.data();
+      header.msg_iovlen = count;
+      header.msg_control = control.data();
+      header.msg_controllen += rest.msg_controllen;
+      return header;
+    }
+  };
+
+  // Each receiver's datagrams stay in their order. Returns how many trains there are.
+  std::size_t form(std::span<const mmsghdr> datagrams) {
+    std::size_t count = 0;
+    for (const auto& [next, size] : datagrams) {
+      std::size_t own = count;
+      while (own > 0 && !trains[own - 1].goes_to(next)) --own;
+      if (own == 0 || !trains[own - 1].takes(next)) {
+        own = ++count;
+        std::tie(trains[own - 1].first, trains[own - 1].count) = std::pair{&next, 0};
+      }
+      trains[own - 1].datagrams[trains[own - 1].count++] = *next.msg_iov;
+    }
+    for (std::size_t i = 0; i < count; ++i) headers[i].msg_hdr = trains[i].header();
+    return count;
+  }
+
+  std::array<Train, kBatchOfTrains> trains;
+  std::array<mmsghdr, kBatchOfTrains> headers;
 };
 
 Result<UdpSocket> UdpSocket::bind(const Address& address) {
@@ -133,6 +204,26 @@ void UdpSocket::answer_from_address_asked() {
   if (!local_address().is_wildcard()) return;
   set_option(fd_, v4_ ? IPPROTO_IP : IPPROTO_IPV6, v4_ ? IP_PKTINFO : IPV6_RECVPKTINFO, 1);
   sources_.emplace(Reader{fresh_seed()}.u64());
+}
+
+void UdpSocket::send_in_trains(bool does) {
+  if (does == (trains_ != nullptr)) return;
+  flush();
+  trains_ = does ? std::make_unique<Trains>() : nullptr;
+  out_->headers.resize(does ? kBatchOfTrains : kBatch);
+  out_->slots.resize(out_->headers.size());
+}
+
+void UdpSocket::ignore(std::uint8_t first_byte, std::size_t size) {
+  constexpr std::uint32_t kUdpHeader = 8;
+  std::array<sock_filter, 6> code{{{BPF_LD | BPF_W | BPF_LEN, 0, 0, 0},
+                                   {BPF_JMP | BPF_JEQ, 0, 3, kUdpHeader + static_cast<std::uint32_t>(size)},
+                                   {BPF_LD | BPF_B | BPF_ABS, 0, 0, kUdpHeader},
+                                   {BPF_JMP | BPF_JEQ, 0, 1, first_byte},
+                                   {BPF_RET, 0, 0, 0},
+                                   {BPF_RET, 0, 0, UINT32_MAX}}};
+  const sock_fprog program{code.size(), code.data()};
+  setsockopt(fd(), SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program);
 }
 
 UdpSocket UdpSocket::twin() const {
@@ -179,19 +270,30 @@ void UdpSocket::queue(const Address& to, std::size_t size, const std::optional<A
   out_->slots[queued_].address = to_socket_address(to, v4_);
   out_->prepare(queued_, size, false);
   if (source) set_source(out_->headers[queued_].msg_hdr, *source, v4_);
-  if (++queued_ == kBatch) flush();
+  if (++queued_ == out_->slots.size()) flush();
 }
 
-// sendmmsg() stops at a datagram that it cannot send. Those behind it still have to go.
 void UdpSocket::flush() {
-  for (std::size_t done = 0; done < queued_;) {
-    const int sent = sendmmsg(fd(), &out_->headers[done], queued_ - done, 0);
-    // Its source may be an address that this host no longer has. It gets a second try without.
-    if (sent <= 0 && std::exchange(out_->headers[done].msg_hdr.msg_controllen, 0) > 0) continue;
-    if (sent <= 0) ++failed_send_count;
+  trains_ && !trains_are_refused_ ? send_trains() : send_each(fd(), std::span{out_->headers}.first(queued_));
+  queued_ = 0;
+}
+
+// A train is refused if its datagrams would need fragments, or if the device cannot compute checksums.
+void UdpSocket::send_trains() {
+  const std::size_t count = trains_->form(std::span{out_->headers}.first(queued_));
+  for (std::size_t done = 0; done < count;) {
+    const int sent = sendmmsg(fd(), &trains_->headers[done], count - done, 0);
+    if (sent <= 0) {
+      trains_are_refused_ = trains_are_refused_ || errno == EIO;
+      Trains::Train& train = trains_->trains[done];
+      for (iovec& datagram : std::span{train.datagrams}.first(train.count)) {
+        mmsghdr alone{*train.first};
+        alone.msg_hdr.msg_iov = &datagram;
+        send_each(fd(), {&alone, 1});
+      }
+    }
     done += std::max(1, sent);
   }
-  queued_ = 0;
 }
 
 std::uint64_t UdpSocket::failed_sends() { return failed_send_count; }

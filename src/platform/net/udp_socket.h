@@ -24,6 +24,12 @@ class UdpSocket {
   // from.
   void answer_from_address_asked();
 
+  // Whether datagrams of one size to one address leave in one send, which the kernel or the device cuts up.
+  // Whatever drops packets before that drops a whole *train*, so it is only for a socket that sends much.
+  void send_in_trains(bool does);
+  // The kernel drops those of this size and first byte before they are queued.
+  void ignore(std::uint8_t first_byte, std::size_t size);
+
   // The same socket, with buffers of its own, for another thread to send on.
   [[nodiscard]] UdpSocket twin() const;
 
@@ -48,7 +54,10 @@ class UdpSocket {
 
  private:
   struct Batch;
+  struct Trains;
   UdpSocket(Fd fd, bool v4);
+
+  void send_trains();
 
   Fd fd_;
   bool v4_;
@@ -56,6 +65,8 @@ class UdpSocket {
   std::optional<SourceTable> sources_;
   std::unique_ptr<Batch> in_;
   std::unique_ptr<Batch> out_;
+  std::unique_ptr<Trains> trains_;
+  bool trains_are_refused_ = false;
   std::array<Datagram, kBatch> received_;
   std::size_t queued_ = 0;
 };

@@ -8,7 +8,7 @@
 namespace mixcast::rtc {
 
 // The server's side of DTLS 1.2's record layer after the handshake, with AES-128-GCM (RFC 6347, 5288).
-// OpenSSL makes the handshake and does the cipher. Its own session would take 40 kB for each channel.
+// OpenSSL makes the handshake. Its own session would take 40 kB for each channel.
 class Records {
  public:
   static constexpr std::size_t kHeader = 13;

@@ -28,6 +28,8 @@ class Policy {
     Duration behind = 120ms;       // With live packets this late, it offers no repairs.
     double pressing_share = 0.08;  // Of its time, for repairs that go ahead of live packets.
     bool seeds = false;            // See Seeder.
+    // A receiver gets its packets of a segment in a row, so that they share a key and a system call.
+    bool trains = false;
   };
   // How many lanes the whole uplink could carry, with the fraction.
   struct Capacity {

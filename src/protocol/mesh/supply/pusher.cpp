@@ -21,10 +21,25 @@ constexpr Duration kSwamped = 650ms;
 // An order whose lease has lapsed is granted anew, and still names the segment at which it once began.
 constexpr Duration kOldestBacklog = 2s;
 
+// With fewer, the CPU is no concern, and each lane keeps its own ranking.
+constexpr int kLanesForTrains = 100 * wire::kLanes;
+
 constexpr std::size_t kPushesPerLink = 48;
 // Beyond this, a push waits for the path's window with us, where it can still be dropped, and where it
 // neither holds up statuses nor is charged to the pacer.
 constexpr int kMostHeldBack = 4000;
+
+// By link, in any lane.
+std::vector<double> best_ranks(const Supplier& supplier) {
+  std::vector<double> ranks;
+  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
+    for (const Auction::Place& place : supplier.auction(lane).places()) {
+      ranks.resize(std::max<std::size_t>(ranks.size(), place.neighbor.link + 1), 1);
+      ranks[place.neighbor.link] = std::min(ranks[place.neighbor.link], place.rank);
+    }
+  }
+  return ranks;
+}
 
 }  // namespace
 
@@ -61,6 +76,9 @@ void Pusher::invite_roots(Instant now) {
 
 void Pusher::release(Instant now, HeldSegment& segment) {
   const SegmentId id = segment.header().id;
+  const std::vector<double> ranks = policy_.terms.trains && supplier_.booked() >= kLanesForTrains
+                                        ? best_ranks(supplier_)
+                                        : std::vector<double>{};
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     for (const bool sealed : {false, true}) {
       std::uint8_t& released = segment.released(lane, sealed);
@@ -69,7 +87,8 @@ void Pusher::release(Instant now, HeldSegment& segment) {
           if (place.order.lane != lane || place.order.sealed != sealed || !place.order.covers(id)) continue;
           if (place.order.lean && segment.is_spare(lane, released)) continue;
           const Duration behind =
-              from_ms(to_ms(policy_.terms.head_start) * place.rank) + step * kRoundSpacing;
+              ranks.empty() ? from_ms(to_ms(policy_.terms.head_start) * place.rank) + step * kRoundSpacing
+                            : from_ms(to_ms(policy_.terms.head_start) * ranks[place.neighbor.link]);
           const SendClass send_class =
               supplier_.is_feeder(place.neighbor) ? SendClass::kFeed : SendClass::kLive;
           queue_.add({now + behind, now, segment.burst().total(), id, place.neighbor, lane, released, sealed,
