@@ -43,11 +43,14 @@ TEST_F(LendingTest, AFewLeaversDoNotRaiseTheLentRung) {
 }
 
 TEST_F(LendingTest, TheLentRungRisesOnlyIfAllCaptivesCouldFollow) {
-  captives_ = 30;
+  captives_ = 40;
   update(31);
   update(0);
-
   EXPECT_EQ(lending_.lent_rung(), 3);
+
+  captives_ = 30;
+  update(0);
+  EXPECT_EQ(lending_.lent_rung(), 2);
 }
 
 TEST_F(LendingTest, ARungWithoutVideoIsNotLent) {
@@ -63,7 +66,7 @@ TEST_F(LendingTest, LoansInHighRungsKeepNoJoinerOut) {
   loads_[1].loans = 15;
   update(20);
 
-  EXPECT_TRUE(lending_.overdrawn());
+  EXPECT_FALSE(lending_.lends(loads_));
   EXPECT_EQ(lending_.room(), room);
 }
 

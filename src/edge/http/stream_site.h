@@ -103,6 +103,8 @@ class StreamSite {
   [[nodiscard]] tl::expected<void, http::Response> check_ticket(Instant now, EventTime wall_clock,
                                                                 const http::Request& request, Client& client);
   [[nodiscard]] tracking::Door::Standing hold_seat(Instant now, const Client& client);
+  void follow_line(Instant now);
+  [[nodiscard]] Rate line_share() const { return std::max(bandwidth_, to_resume_); }
   [[nodiscard]] bool make_room(const Client& newcomer);
   [[nodiscard]] double backlog_kbps(Instant now) const;
   void open(ClientId id, const std::weak_ptr<http::Stream>& stream);
@@ -155,6 +157,10 @@ class StreamSite {
   FairRate ticket_checks_{5000, 100ms, 1000};  // They take a third of a core at most.
   FairRate backlogs_{1, 3s};  // In bytes. Otherwise a client that kept starting would draw many streams.
   Stats stats_;
+  struct {
+    std::int64_t waiting = 0;  // Bytes, if the streams had only their share of the line.
+    Instant at = kLongAgo;
+  } line_;
   bool draining_ = false;
   bool stands_by_ = false;
   Outage outage_ = Outage::kNone;

@@ -19,7 +19,6 @@ class Lending {
     double captives = 0;
     double loans = 0;
     int waiting_captives = 0;  // They have no lane yet.
-    int debtors = 0;           // Viewers with a loan that is no longer new.
   };
   struct Line {
     Rate capacity;
@@ -37,9 +36,6 @@ class Lending {
   [[nodiscard]] Rate committed() const { return committed_; }
   // What can be lent for good.
   [[nodiscard]] Rate credit() const { return credit_; }
-  // Whether the loans are more than that.
-  [[nodiscard]] bool overdrawn() const { return loans_ > credit_; }
-  [[nodiscard]] Rate loans() const { return loans_; }
   // For how many more dependents the uplink has room, at the lowest rung.
   [[nodiscard]] double room() const { return room_; }
   // Whether it has more of them than it would give lanes to.
@@ -61,7 +57,6 @@ class Lending {
   Instant changed_ = kLongAgo;
   Rate committed_;
   Rate credit_;
-  Rate loans_;
   double room_ = 0;
   bool full_ = false;
 };

@@ -44,31 +44,25 @@ void Shard::update(Instant now, const ShardConditions& conditions) {
 
 // The origin's level tells which rungs there are. Who may have them depends on this shard's own audience.
 void Shard::steer(Instant now, const Level& origins) {
-  std::vector<Steering::Rendition> rungs;
-  for (const Level::Terms& terms : origins.rungs)
-    rungs.push_back(
-        {terms.rate, relay_.lending().credit() * origins.share_of(kTopRung + rungs.size()), terms.live});
-  Level level;
-  if (!rungs.empty()) {
-    const AudienceSummary audience = tracker_.audience();
-    level = gate_.limit(now, steering_.update(now, rungs, corrected(now, audience.ladder)),
-                        {audience.ladder, audience.viewers, tracker_.stats().joins, relay_.lending().loans(),
-                         relay_.capacity()});
+  Level level = origins;
+  const Lending& lending = relay_.lending();
+  base_ = kWholeStream;
+  if (!level.rungs.empty()) {
+    tracker_.review_grants(now, [&](std::span<tracking::Applicant> applicants) {
+      usher_.update(now, {origins, relay_.loads(), lending.credit(), lending.lent_rung(), relay_.capacity()},
+                    applicants);
+    });
+    base_ = std::max(usher_.entry(), lending.lent_rung());
   }
-  level.ladder = origins.ladder;
-  base_ = rungs.empty() ? kWholeStream : std::max(level.base(), relay_.lending().lent_rung());
-  tracker_.set_lent_rung(relay_.lending().lent_rung());
-  tracker_.set_level(std::move(level), rungs.empty() && relay_.has_one_quality());
-}
-
-// Viewers cannot report a shortage that loans hide. Nor is upload idle while the gate keeps them from
-// climbing.
-LadderCensus Shard::corrected(Instant now, LadderCensus census) const {
-  for (std::size_t i = 0; i < census.rungs.size(); ++i) {
-    if (relay_.lending().overdrawn()) census.rungs[i].lacking += relay_.load(kTopRung + i).debtors;
-    if (gate_.closed(now)) census.rungs[i].climbing = census.rungs[i].viewers;
+  for (std::size_t i = 0; i < level.rungs.size(); ++i) {
+    Level::Terms& terms = level.rungs[i];
+    terms = {.rate = terms.rate,
+             .price = kTopRung + i < usher_.base() ? Level::kUnaffordable : Rate{},
+             .live = terms.live};
   }
-  return census;
+  tracker_.set_entry(level.rungs.empty() ? kWholeStream : usher_.entry(),
+                     std::max(usher_.base(), lending.lent_rung()));
+  tracker_.set_level(std::move(level), origins.rungs.empty() && relay_.has_one_quality());
 }
 
 void Shard::handle_datagram(Instant now, const Datagram& datagram) {
@@ -122,7 +116,7 @@ int Shard::room() const {
   const AudienceSummary audience = tracker_.audience();
   const Lending& lending = relay_.lending();
   // Viewers find more upload only as it is wanted, and higher rungs hold some that a step down would free.
-  const double stream_kbps = relay_.load(lending.lowest_rung()).stream.to_kbps();
+  const double stream_kbps = relay_.loads()[lending.lowest_rung()].stream.to_kbps();
   const double places =
       std::max(1.0 * tracker_.spare_lanes() / wire::kLanes - cpu_.pending() / 2,
                audience.upload_capacity.to_kbps() * kReachable / stream_kbps - audience.viewers);

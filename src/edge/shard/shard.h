@@ -1,10 +1,9 @@
 #pragma once
 
-#include "edge/shard/climb_gate.h"
 #include "edge/shard/cpu_budget.h"
 #include "edge/shard/shard_relay.h"
+#include "edge/shard/usher.h"
 #include "edge/tracker/tracker.h"
-#include "protocol/mesh/ladder/steering.h"
 
 namespace mixcast {
 
@@ -77,14 +76,12 @@ class Shard final : public Node {
 
  private:
   void steer(Instant now, const Level& origins);
-  [[nodiscard]] LadderCensus corrected(Instant now, LadderCensus census) const;
   [[nodiscard]] int room() const;
 
   int max_viewers_;
   ShardRelay relay_;
   Tracker tracker_;
-  Steering steering_;
-  ClimbGate gate_;
+  Usher usher_;
   Rung base_ = kWholeStream;
   CpuBudget cpu_;
   Instant leave_at_ = kNever;

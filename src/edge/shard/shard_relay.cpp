@@ -8,12 +8,12 @@ namespace {
 
 // Two, so that no lane hangs on one viewer.
 constexpr int kRootsPerLane = 2;
+// But only one if a ladder's roots would take more of the uplink than this: a small edge needs it for faults.
+constexpr double kMostForRoots = 0.2;
 constexpr double kMostBooked = 0.9;  // Of the uplink.
 constexpr int kSpareLinks = 128;
 // DTLS, SCTP and its acknowledgements, statuses and repairs.
 constexpr double kChannelOverhead = 1.12;
-// By then a joiner has found its suppliers, if the mesh has room.
-constexpr Duration kLoanTerm = 8s;
 // Until the stream has been measured.
 constexpr Rate kUsualStream = Rate::kbps(2500);
 
@@ -27,7 +27,7 @@ Rooms EdgePolicy::rooms(Instant /*now*/, int /*auction*/, const Capacity& /*capa
   if (retired_) return {};
   // No rung is left without a root.
   const int urgent = std::max(room_, 1);
-  return {{std::min(kRootsPerLane, urgent), INT_MAX}, {urgent, INT_MAX}};
+  return {{std::min(roots_, urgent), INT_MAX}, {urgent, INT_MAX}};
 }
 
 Handicap EdgePolicy::handicap(const Neighbor& bidder, const Credit& /*credit*/, wire::Lane /*lane*/,
@@ -63,22 +63,17 @@ ShardRelay::Source::Source(const ShardRelay& relay, Rung rung)
       exchange(relay.channel_.crypto, neighbors, store, policy,
                {.known_uplink = relay.uplink_, .egress = relay.egress_, .is_edge = true}, relay.seed_) {}
 
-Lending::Load ShardRelay::Source::load(Instant now) const {
+Lending::Load ShardRelay::Source::load() const {
   const Rate stream = store.stream_rate() > Rate{} ? store.stream_rate() : kUsualStream;
   Lending::Load load{.stream = lane_rate(stream, store.interval()) * (wire::kLanes * kChannelOverhead)};
-  std::vector<std::uint16_t> debtors;
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     for (const Auction::Place& place : exchange.supplier().auction(lane).places()) {
       const Neighbor* holder = neighbors.find(place.neighbor);
       if (holder == nullptr || place.ends() || !place.stays_in(lane)) continue;
       const bool is_root = place.standing == wire::Standing::kGranted;
       (holder->offer.captive ? load.captives : is_root ? load.roots : load.loans) += 1.0 / wire::kLanes;
-      if (!holder->offer.captive && !is_root && now - place.since > kLoanTerm)
-        debtors.push_back(place.neighbor.link);
     }
   }
-  std::ranges::sort(debtors);
-  load.debtors = static_cast<int>(debtors.size() - std::ranges::unique(debtors).size());
   for (const Neighbor* each : neighbors.all())
     load.waiting_captives += each->offer.captive && !each->offer.plays && each->served_lanes == 0;
   return load;
@@ -165,9 +160,14 @@ void ShardRelay::handle_datagram(Instant now, const Datagram& datagram) {
 void ShardRelay::handle_wakeup(Instant now) {
   if (now < next_tick_) return;
   next_tick_ = now + tuning::kTick;
-  for (const Source& source : rungs_) loads_[source.neighbors.rung()] = source.load(now);
+  for (const Source& source : rungs_) loads_[source.neighbors.rung()] = source.load();
   const Rung top = has_one_quality_ || rungs_.size() == 1 ? kWholeStream : kTopRung;
+  double ladder_kbps = 0;
+  for (Rung rung = kTopRung; top == kTopRung && rung < rungs_.size(); ++rung)
+    ladder_kbps += loads_[rung].stream.to_kbps();
+  const bool is_small = kRootsPerLane * ladder_kbps > kMostForRoots * uplink_.to_kbps();
   for (Source& source : rungs_) {
+    source.policy.set_roots(is_small ? 1 : kRootsPerLane);
     const Lending::Load& load = loads_[source.neighbors.rung()];
     const double allowance = std::round(lending_.allowance(source.neighbors.rung(), loads_));
     source.policy.set_room(static_cast<int>(allowance),

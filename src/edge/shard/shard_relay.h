@@ -20,6 +20,7 @@ class EdgePolicy final : public Policy {
     room_ = places;
     full_ = all_taken;
   }
+  void set_roots(int per_lane) { roots_ = per_lane; }
   void set_lends(bool lends) { lends_ = lends; }
   void set_takes_joiners(bool takes) { takes_joiners_ = takes; }
   void set_takes_receivers(bool takes) { takes_receivers_ = takes; }
@@ -37,6 +38,7 @@ class EdgePolicy final : public Policy {
   [[nodiscard]] bool must_wait(const Neighbor& viewer) const;
 
   int room_ = 0;
+  int roots_ = 1;
   bool full_ = false;
   bool lends_ = true;
   bool takes_joiners_ = true;
@@ -79,12 +81,12 @@ class ShardRelay {
   // What it pushes, in all rungs.
   [[nodiscard]] int booked_lanes() const;
   [[nodiscard]] const Lending& lending() const { return lending_; }
-  [[nodiscard]] const Lending::Load& load(Rung rung) const { return loads_[rung]; }
+  [[nodiscard]] const Lending::Loads& loads() const { return loads_; }
 
  private:
   struct Source {
     Source(const ShardRelay& relay, Rung rung);
-    [[nodiscard]] Lending::Load load(Instant now) const;
+    [[nodiscard]] Lending::Load load() const;
 
     Neighborhood neighbors;
     Store store;

@@ -18,6 +18,10 @@ constexpr Rate kMostUseful = Rate::kbps(20'000);
 
 }  // namespace
 
+Rate useful_upload(const Presence& presence) {
+  return std::min(credible_upload(presence), presence.relay ? kHighestBelievedUpload : kMostUseful);
+}
+
 void Census::count(const Presence& presence, int sign) {
   size_ += sign;
   sizes_[presence.ladder.watched] += sign;
@@ -54,8 +58,7 @@ AudienceSummary Census::summary(int viewers, int relays) const {
 
 void Census::count_in_ladder(const Presence& presence, int sign) {
   const RungPresence& place = presence.ladder;
-  const Rate uplink =
-      std::min(credible_upload(presence), presence.relay ? kHighestBelievedUpload : kMostUseful);
+  const Rate uplink = useful_upload(presence);
   const double share = place.carried > place.watched ? kCarriedShare : kLaneCarriedShare;
   const Rate lent = place.carried != kWholeStream ? uplink * share : Rate{};
   RungCensus& watched = rungs_[place.watched];

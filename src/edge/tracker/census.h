@@ -7,6 +7,9 @@
 
 namespace mixcast::tracking {
 
+// What a viewer is believed to be able to give.
+[[nodiscard]] Rate useful_upload(const Presence& presence);
+
 // Running totals of the viewers' latest reports. Each viewer has one vote and every figure is
 // capped, so a liar moves a percentile by one place and a total by one fast home line, or by one server's if
 // it poses as a relay.

@@ -34,6 +34,11 @@ Member* Roster::find(const Address& address) {
   return found == index_.end() ? nullptr : &entries_[found->second];
 }
 
+const Member* Roster::find(const Address& address) const {
+  const auto found = index_.find(address);
+  return found != index_.end() ? &entries_[found->second] : nullptr;
+}
+
 bool Roster::has_room_at(const Address& address) const {
   const auto found = sites_.find(site_of(address));
   return found == sites_.end() || found->second.members < kMostMembersPerSite;
@@ -129,6 +134,8 @@ void Roster::note_offered(Member& member) {
 }
 
 int Roster::site_members(const Member& member) { return static_cast<const Entry&>(member).site->members; }
+
+bool Roster::is_in_census(const Member& member) { return static_cast<const Entry&>(member).counted; }
 
 int Roster::band_of(Duration round_trip) {
   return static_cast<int>(std::min<std::int64_t>(round_trip / kBandWidth, kBands - 1));
@@ -233,8 +240,9 @@ void Roster::join_pool(Index index) {
                                                   : Supply::kFull;
   // A carrier stands in one of its two rungs at a time.
   const RungPresence& place = entry.presence.ladder;
-  const Rung rung =
-      place.carried != kWholeStream && random_.chance(kCarriedShare) ? place.carried : place.watched;
+  const bool hosts = entry.reach == Reach::kOpen && entry.grant.carry != kWholeStream;
+  const Rung rung = place.carried != kWholeStream && (hosts || random_.chance(kCarriedShare)) ? place.carried
+                                                                                              : place.watched;
   entry.pool = pool_of(rung, supply, static_cast<int>(entry.reach), entry.band);
   entry.place = static_cast<Index>(pools_[entry.pool].size());
   pools_[entry.pool].push_back(index);

@@ -6,6 +6,7 @@
 
 #include "base/address_hash.h"
 #include "edge/tracker/census.h"
+#include "edge/tracker/grant.h"
 #include "edge/tracker/ledger.h"
 #include "edge/tracker/tally.h"
 #include "protocol/tracking/messages.h"
@@ -28,6 +29,7 @@ struct Member {
   Instant last_batch = kLongAgo;  // When it last got candidates.
   int offers_left = 0;            // Until it counts as full, or reports again.
   Ledger::Voter voter;
+  Grant grant;  // In a shard.
 };
 
 inline Reach reach_of(const Address& from, const Request& request) {
@@ -57,6 +59,7 @@ class Roster {
   Roster(Random random, int capacity);
 
   [[nodiscard]] Member* find(const Address& address);
+  [[nodiscard]] const Member* find(const Address& address) const;
   // Whether the address's site may have one more member.
   [[nodiscard]] bool has_room_at(const Address& address) const;
   // Adds or updates a member, which is to be heard again within `heartbeat`.
@@ -77,7 +80,11 @@ class Roster {
   void for_each(const auto& visit) const {
     for (const Member& member : entries_) visit(member);
   }
+  void for_each(const auto& visit) {
+    for (Member& member : entries_) visit(member);
+  }
 
+  [[nodiscard]] static bool is_in_census(const Member& member);
   // How many share its site, itself included.
   [[nodiscard]] static int site_members(const Member& member);
 

@@ -358,6 +358,11 @@ void Tracker::serve_member(Instant now, const Address& from, const Request& requ
     room_ = std::max(room_ - 1, 0);
   }
   Member& member = roster_.hear(now, from, checked(now, request), reply.heartbeat);
+  if (member.grant.watch == kWholeStream) {
+    member.grant = grant_for(from, request);
+    member.grant.joined = request.presence.waiting || !request.presence.receiving ? now : kLongAgo;
+    member.grant.in_place = now;
+  }
   reply.net_closed = member.presence.net_rate == Rate{} && request.presence.net_rate > Rate{};
   reply.wait = from.browser ? load_.browser_gap(now) : load_.gap_between_asks(now);
   // It is sent to open hosts, which costs us no calls.
@@ -387,8 +392,8 @@ void Tracker::describe_event(Instant now, const Address& from, const Request& re
   reply.seen_as = from;
   // Viewers keep the ladder of an earlier run until the new one has shown that it has none.
   if (!level_.rungs.empty() || (one_quality_ && request.sought != kWholeStream))
-    reply.level = level_for(request);
-  reply.rung = rung_for(request);
+    reply.level = level_for(from, request);
+  reply.rung = rung_for(from, request);
   if (reply.edition > request.edition) reply.beacon = origin_.beacon();
   if (!origin_.run()) return;
   reply.time = origin_.run()->clock.estimate(now);

@@ -102,8 +102,10 @@ class Tracker final : public Node {
   // For so many more joiners. Others are referred `elsewhere`, or else back to the link's trackers.
   // With a full uplink, so are captive viewers who have no video yet.
   void set_room(int joiners, std::vector<Address> elsewhere, bool uplink_full = false);
-  // The highest for a captive viewer.
-  void set_lent_rung(Rung rung) { lent_rung_ = rung; }
+  // `steer` may change its members' grants, and they hear of that at once.
+  void review_grants(Instant now, const std::function<void(std::span<tracking::Applicant>)>& steer);
+  // Where joiners begin, and captive ones.
+  void set_entry(Rung rung, Rung of_captives) { entry_ = {rung, of_captives}; }
   void refer_all(Instant now);
   [[nodiscard]] tracking::Verdicts hear_shard_relay(Instant now, const tracking::Statement& statement);
 
@@ -190,8 +192,9 @@ class Tracker final : public Node {
   void show_origin_at_tracker(Reply& reply) const;
   [[nodiscard]] bool offers_origin(Rung rung) const;
   [[nodiscard]] std::optional<Address> backup_for(const tracking::Member& member) const;
-  [[nodiscard]] Level level_for(const Request& request) const;
-  [[nodiscard]] Rung rung_for(const Request& request) const;
+  [[nodiscard]] tracking::Grant grant_for(const Address& from, const Request& request) const;
+  [[nodiscard]] Level level_for(const Address& from, const Request& request) const;
+  [[nodiscard]] Rung rung_for(const Address& from, const Request& request) const;
   [[nodiscard]] tracking::Ledger& ledger_of(Rung rung);
   void introduce(Instant now, const Address& to, std::uint32_t token, const Contact& caller);
   void send(Instant now, const Address& to, const tracking::Message& message);
@@ -211,7 +214,7 @@ class Tracker final : public Node {
   Level level_;
   Rate usual_claim_;      // Of an uplink, in a ladder.
   SegmentId newest_ = 0;  // That was pushed.
-  Rung lent_rung_ = kWholeStream;
+  std::pair<Rung, Rung> entry_{};
   bool one_quality_ = false;  // The origin has published without a ladder.
   tracking::Outbox outbox_;
   tracking::Load load_;

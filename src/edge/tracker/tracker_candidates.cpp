@@ -28,13 +28,13 @@ Reach highest_reachable_from(Reach reach) {
 Batch Tracker::first_batch(Instant now, const Address& from, const Request& request) {
   Batch batch;
   if (config_.shard_relay) batch.candidates.push_back({kAtTracker, *config_.shard_relay});
-  if (offers_origin(rung_for(request))) batch.candidates.push_back(origin_.contact());
+  if (offers_origin(rung_for(from, request))) batch.candidates.push_back(origin_.contact());
   if (origin_.ticket_keys()) return batch;  // Viewers are named only to those who have shown a ticket.
   const std::size_t room = kMaxCandidates - batch.candidates.size();
   const std::size_t share = std::lround((from.browser ? 1 : 2) * room * roster_.open_share());
   const std::size_t count =
       is_secluded(from, request) ? room : std::clamp(share, from.browser ? 1 : kLeastOpenHosts, room);
-  for (const Member* member : roster_.draw(now, {.address = from}, count, rung_for(request)))
+  for (const Member* member : roster_.draw(now, {.address = from}, count, rung_for(from, request)))
     batch.candidates.push_back(member->contact);
   batch.strangers = strangers_for(now, from, request);
   return batch;
@@ -49,7 +49,7 @@ std::vector<Address> Tracker::strangers_for(Instant now, const Address& from, co
       strangers.push_back(member->contact.address);
   }
   const Asker untested{.address = from, .lowest = Reach::kGuarded, .highest = Reach::kGuarded};
-  for (const Member* member : roster_.draw(now, untested, kMaxStrangers, rung_for(request))) {
+  for (const Member* member : roster_.draw(now, untested, kMaxStrangers, rung_for(from, request))) {
     const Address& address = member->contact.address;
     if (strangers.size() < kMaxStrangers && std::ranges::count(strangers, address) == 0)
       strangers.push_back(address);
@@ -63,7 +63,7 @@ Batch Tracker::introduced_batch(Instant now, const Contact& caller, const Reques
   if (is_first && origin_.ticket_keys() && !caller.address.browser)
     batch.strangers = strangers_for(now, caller.address, request);
   if (config_.shard_relay) batch.candidates.push_back({kAtTracker, *config_.shard_relay});
-  if (offers_origin(rung_for(request))) {
+  if (offers_origin(rung_for(caller.address, request))) {
     batch.candidates.push_back(origin_.contact());
     origin_.note_offered();
     introduce(now, origin_.run()->address, origin_.run()->token, caller);
@@ -92,21 +92,21 @@ std::vector<Member*> Tracker::draw_reachable(Instant now, const Address& from, c
   if (is_secluded(from, request)) {
     // Open hosts cost us no call. And one browser, in case it was only unlucky with the others.
     std::vector<Member*> drawn =
-        roster_.draw(now, {from, request.round_trip}, kMaxCandidates - 2, rung_for(request));
+        roster_.draw(now, {from, request.round_trip}, kMaxCandidates - 2, rung_for(from, request));
     asker.highest = Reach::kBrowser;
-    std::ranges::copy(roster_.draw(now, asker, 1, rung_for(request)), std::back_inserter(drawn));
+    std::ranges::copy(roster_.draw(now, asker, 1, rung_for(from, request)), std::back_inserter(drawn));
     return drawn;
   }
-  std::vector<Member*> drawn = roster_.draw(now, asker, count, rung_for(request));
+  std::vector<Member*> drawn = roster_.draw(now, asker, count, rung_for(from, request));
   // An open host costs us no call, and makes up for those that were left out.
   if (from.browser && count < kMaxCandidates / 2) {
-    for (Member* open : roster_.draw(now, {from, request.round_trip}, 1, rung_for(request)))
+    for (Member* open : roster_.draw(now, {from, request.round_trip}, 1, rung_for(from, request)))
       if (std::ranges::count(drawn, open) == 0) drawn.push_back(open);
   }
   // Some hosts are open and do not know it yet.
   if (asker.highest == Reach::kOpen && drawn.size() < count) {
     asker.lowest = asker.highest = Reach::kGuarded;
-    std::ranges::copy(roster_.draw(now, asker, count - drawn.size(), rung_for(request)),
+    std::ranges::copy(roster_.draw(now, asker, count - drawn.size(), rung_for(from, request)),
                       std::back_inserter(drawn));
   }
   return drawn;
@@ -121,22 +121,32 @@ std::optional<Address> Tracker::backup_for(const Member& member) const {
   return std::ranges::max(elsewhere_, {}, [&](const Address& shard) { return Random{hash(shard)}.next(); });
 }
 
-// A joiner begins in the rung of its HTTP stream, in which the edge could carry it.
-Level Tracker::level_for(const Request& request) const {
-  const Rung watched = request.presence.ladder.watched;
-  const bool may_climb =
-      !request.presence.waiting && !level_.rungs.empty() && level_[level_.base()].admitted > 0;
-  const bool depends =
-      request.reach == Reach::kSymmetric || watched == kWholeStream || (watched >= lent_rung_ && !may_climb);
+// One that comes from another edge keeps its place until it has been counted.
+Grant Tracker::grant_for(const Address& from, const Request& request) const {
+  const Member* member = roster_.find(from);
+  if (member != nullptr && member->grant.watch != kWholeStream) return member->grant;
+  const RungPresence& place = request.presence.ladder;
+  const bool plays = request.presence.receiving && !request.presence.waiting && place.watched != kWholeStream;
+  if (request.reach == Reach::kSymmetric)
+    return {std::max(entry_.second, plays ? kWholeStream : entry_.first)};
+  return plays ? Grant{place.watched, place.carried} : Grant{entry_.first};
+}
+
+Level Tracker::level_for(const Address& from, const Request& request) const {
   Level level = level_;
-  for (std::size_t i = 0; i < level.rungs.size() && depends; ++i) {
-    if (kTopRung + i < lent_rung_) level.rungs[i].price = Level::kUnaffordable;
+  if (!config_.shard_relay) return level;
+  const Grant grant = grant_for(from, request);
+  for (std::size_t i = 0; i < level.rungs.size(); ++i) {
+    level.rungs[i].price = kTopRung + i < grant.watch ? Level::kUnaffordable : Rate{};
+    level.rungs[i].admitted = kTopRung + i < grant.watch && grant.hurries ? 0 : 1;
+    level.rungs[i].carriers = kTopRung + i == grant.carry ? 1 : 0;
   }
   return level;
 }
 
-Rung Tracker::rung_for(const Request& request) const {
-  return request.sought != kWholeStream || level_.rungs.empty() ? request.sought : level_for(request).base();
+Rung Tracker::rung_for(const Address& from, const Request& request) const {
+  return request.sought != kWholeStream || level_.rungs.empty() ? request.sought
+                                                                : level_for(from, request).base();
 }
 
 bool Tracker::offers_origin(Rung rung) const {

@@ -8,6 +8,7 @@ using namespace tracking;
 
 constexpr Duration kListPeriod = 5s;
 constexpr Duration kShowPeriod = 10s;
+constexpr Duration kLostRequest = 3500ms;
 // Those who watch already can wait, so they leave an edge's room to joiners.
 constexpr double kMovesPerSecond = 100;
 
@@ -29,6 +30,33 @@ void Tracker::follow(Instant now, const EventState& event) {
 void Tracker::set_level(Level level, bool one_quality) {
   level_ = std::move(level);
   one_quality_ = one_quality;
+}
+
+void Tracker::review_grants(Instant now, const std::function<void(std::span<Applicant>)>& steer) {
+  // One that has missed a heartbeat is paused, cut off or gone.
+  const auto is_there = [&](const Member& member) { return now < member.overdue + kLostRequest; };
+  std::vector<Applicant> applicants;
+  roster_.for_each([&](const Member& member) {
+    if (!is_there(member)) return;
+    const Presence& presence = member.presence;
+    applicants.push_back({.ladder = presence.ladder,
+                          .uplink = useful_upload(presence),
+                          .reach = member.reach,
+                          .captive = member.captive,
+                          .plays = presence.receiving && !presence.waiting,
+                          .votes = Roster::is_in_census(member),
+                          .grant = member.grant});
+  });
+  steer(applicants);
+  auto applicant = applicants.begin();
+  roster_.for_each([&](Member& member) {
+    if (!is_there(member)) return;
+    const Grant old = std::exchange(member.grant, applicant++->grant);
+    const Rung ceiling = member.presence.ladder.ceiling;
+    if (std::max(old.watch, ceiling) != std::max(member.grant.watch, ceiling) ||
+        old.carry != member.grant.carry || (member.grant.hurries && !old.hurries))
+      send(now, member.address, Summons{member.token});
+  });
 }
 
 void Tracker::set_room(int joiners, std::vector<Address> elsewhere, bool uplink_full) {

@@ -13,6 +13,7 @@ struct RungPresence {
   Rung carried = kWholeStream;   // A rung that it passes on without watching it, if any.
   Rung ceiling = kWholeStream;   // The highest that its screen, its downlink and its person's wish allow.
   bool lacking = false;          // One of its lanes has no supplier, and is sold out.
+  bool late = false;             // One of its pieces is long overdue, though newer ones come.
   bool climbing = false;         // It wants a higher rung, and the level allows that.
   bool measured = false;         // Its uplink is known, though that may be zero.
   std::optional<Rate> credible;  // The most that a tracker believes of that uplink. Not sent.
@@ -59,6 +60,10 @@ struct Level {
     double carriers = 0;  // The share of those who could carry it that should.
     double admitted = 1;  // The share of those who would climb to it that may, in one kAdmissionPeriod.
     bool live = true;     // Its video is coming.
+
+    // Whoever watches it is to step down now, and before it has the lower rung if upload is short.
+    [[nodiscard]] bool is_closed() const { return price == kUnaffordable; }
+    [[nodiscard]] bool is_short() const { return is_closed() && admitted == 0; }
   };
 
   Ladder ladder;             // Within a run of the origin, it never gets shorter.

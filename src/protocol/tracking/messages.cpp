@@ -52,7 +52,8 @@ void layout(Io& io, Field<Io, Request>& request) {
     for (auto* rung :
          {&request.sought, &presence.ladder.watched, &presence.ladder.carried, &presence.ladder.ceiling})
       io.choice(*rung, kMaxRungs);
-    io.flags(presence.ladder.lacking, presence.ladder.climbing, presence.ladder.measured);
+    io.flags(presence.ladder.lacking, presence.ladder.climbing, presence.ladder.measured,
+             presence.ladder.late);
   }
   if (request.mapped_port) io.u16(*request.mapped_port);
   if (request.retelling) {
@@ -388,6 +389,11 @@ void layout(Io& io, Field<Io, SentFigures>& sent) {
   io.flags(sent.signature);
   if (sent.signature) io.bytes(*sent.signature);
   if (!sent.signature) io.u64(sent.secret);
+}
+
+template <typename Io>
+void layout(Io& io, Field<Io, Summons>& summons) {
+  io.u32(summons.token);
 }
 
 template <std::size_t kIndex = 0>

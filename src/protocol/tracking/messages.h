@@ -342,9 +342,15 @@ struct SentFigures {
   std::uint64_t secret = 0;            // Otherwise the siblings'.
 };
 
-using Message = std::variant<Request, Reply, Introduce, Knock, Announce, Status, Statement, Verdicts,
-                             VersionNotice, Copy, Errand, Referral, SignedEdgeReport, EdgeAnswer, EdgeList,
-                             SeatClaims, SeatAnswer, EdgeHosts, DocumentPiece, Progress, SentFigures>;
+// Shard to viewer: its level has changed, so it should not wait for its next heartbeat.
+struct Summons {
+  std::uint32_t token = 0;
+};
+
+using Message =
+    std::variant<Request, Reply, Introduce, Knock, Announce, Status, Statement, Verdicts, VersionNotice, Copy,
+                 Errand, Referral, SignedEdgeReport, EdgeAnswer, EdgeList, SeatClaims, SeatAnswer, EdgeHosts,
+                 DocumentPiece, Progress, SentFigures, Summons>;
 
 // Of what comes from a host that has a tracker, these are for our tracker: an Announce, a Copy, an Errand,
 // an EdgeList or SentFigures.

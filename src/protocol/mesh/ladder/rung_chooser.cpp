@@ -115,6 +115,10 @@ std::optional<RungChooser::Choice> RungChooser::step_down(Instant now, const Fac
   const bool narrow = downlink_ && measured_ && *downlink_ < rate * (kMargin * kMarginOfBoth);
   if (narrow && facts.approached > facts.watched) return {{facts.approached, SwitchReason::kDownlink}};
   if (for_screen(facts) > facts.watched) return {{best, SwitchReason::kChoice}};
+  // To begin again for a still lower rung would only keep it longer in this one.
+  if (facts.level[facts.watched].is_closed())
+    return {{facts.approached > facts.watched && !facts.behind ? facts.approached : best,
+             SwitchReason::kShortage}};
   if (best <= facts.watched) earned_ = now;
   if (now - earned_ > from_ms(to_ms(kDip) * (1 + 2 * luck_))) return {{best, SwitchReason::kShortage}};
 

@@ -52,6 +52,7 @@ class Switcher {
   // Whether it leaves a rung that overfills the downlink by a Move.
   bool flee(Instant now, RungChooser::Choice choice, const Playback& playback);
   void jump(Instant now, RungChooser::Choice choice, Playback& playback, Joiner& joiner);
+  [[nodiscard]] bool must_hurry(RungChooser::Choice choice, const Level& level) const;
   void begin_move(Instant now, RungChooser::Choice choice, const Level& level);
   void advance_move(Instant now, Playback& playback, Joiner& joiner);
   void withdraw(Instant now, std::string_view reason);
@@ -69,6 +70,7 @@ class Switcher {
   Swarm::Host& host_;
   Swarm::Player& player_;
   bool keeps_all_;
+  bool late_ = false;
   RungChooser chooser_;
   DownlinkGauge downlink_;
   Rate bandwidth_;  // Its last reading that was believed.

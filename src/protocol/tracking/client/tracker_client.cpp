@@ -14,6 +14,8 @@ constexpr Duration kOriginCheck = 80ms;
 // From here on a viewer gives segments up early. Only round trips of over a second leave so much, so asking
 // again after each answer costs at most a request a second.
 constexpr Duration kGreatDoubt = 850ms;
+constexpr Duration kAlarmGap = 1s;
+constexpr double kUplinkFall = 0.75;
 constexpr std::size_t kMostNews = 64;
 // Without a ticket, a viewer asks only in case the event no longer needs one.
 constexpr Duration kWaitWithoutTicket = 5s;
@@ -68,8 +70,15 @@ void TrackerClient::keep_to_one_tracker(Instant now) {
 void TrackerClient::set_presence(const Presence& presence) {
   // A browser's next heartbeat is so far off that the control room would warn of a viewer without a picture.
   const bool plays = reaches_browsers_.has_value() && presence_.waiting && !presence.waiting;
-  const bool began = plays || (presence.receiving && !presence_.receiving);
-  const bool changed = plays || presence.receiving != presence_.receiving ||
+  // A shard steers by these, and a shortage cannot wait.
+  const auto suffers = [](const Presence& each) { return each.ladder.late || each.ladder.lacking; };
+  const bool steers = edge() && presence.ladder.watched != kWholeStream;
+  const bool alarms = steers && rescheduled_ - extras().alarmed > kAlarmGap &&
+                      (suffers(presence) != extras().told_suffers ||
+                       presence.upload_capacity < extras().told_uplink * kUplinkFall);
+  if (alarms) own_extras().alarmed = rescheduled_;
+  const bool began = plays || alarms || (presence.receiving && !presence_.receiving);
+  const bool changed = began || presence.receiving != presence_.receiving ||
                        presence.shed != presence_.shed ||
                        presence.reports_elsewhere != presence_.reports_elsewhere ||
                        presence.ladder.watched != presence_.ladder.watched ||
@@ -210,6 +219,10 @@ std::optional<Transmit> TrackerClient::poll_transmit(Instant now, ByteSpan buffe
     transmit = {.to = due->address(), .size = encode_version_1_question(channel_, due->token(), buffer)};
   } else if (due != sessions_.end()) {
     transmit = {.to = due->address(), .size = encode(channel_, request_for(now, *due), buffer)};
+    if (edge()) {
+      own_extras().told_suffers = presence_.ladder.late || presence_.ladder.lacking;
+      own_extras().told_uplink = presence_.upload_capacity;
+    }
     if (homing_) homing_->note_request(now, *due);
     if (leaving_) sessions_.erase(due);
   }
@@ -279,6 +292,10 @@ bool TrackerClient::handle_message(Instant now, const Datagram& datagram, Messag
   if (const auto* referral = std::get_if<Referral>(&message);
       referral && referral->token == session->token()) {
     follow_referral(now, *session, *referral);
+    return true;
+  }
+  if (const auto* summons = std::get_if<Summons>(&message); summons && summons->token == session->token()) {
+    session->report_now();
     return true;
   }
 

@@ -145,6 +145,10 @@ class TrackerClient {
   struct Extras {
     Level level;
     SegmentId level_run = 0;
+    // What its shard last heard, and when it was last told out of turn.
+    bool told_suffers = false;
+    Rate told_uplink;
+    Instant alarmed = kLongAgo;
     Instant asked_for_level = kLongAgo;
     std::optional<std::string> version_mismatch;
     Duration start{};
