@@ -102,6 +102,22 @@ TEST(Guard, AQueueThatStandsOnEveryPathLimitsTheUplinkThoughNothingIsLost) {
   EXPECT_FALSE(guards.of(0).limit());
 }
 
+TEST(Guard, AServersOwnFullUplinkLimitsNoLinkButOneFullPathDoes) {
+  for (const std::size_t full_paths : {1, 8}) {
+    Guards guards{8};
+    Instant now{1h};
+    for (std::uint8_t missing = 0; missing < 80; ++missing, now += 250ms) {
+      for (std::size_t link = 0; link < 8; ++link) {
+        const bool full = link < full_paths;
+        guards.note_sent(now, link, 60'000);
+        guards.note_report(now, link, full ? missing : 0,
+                           {.overflowed = full, .round_trip = 200ms, .queue = full ? 150ms : 0ms}, false);
+      }
+    }
+    EXPECT_EQ(guards.of(0).limit().has_value(), full_paths == 1);
+  }
+}
+
 TEST(Guard, OneReceiverCannotLimitTheUplinkOrAnotherLink) {
   Guards guards{2};
   Instant now{1h};
