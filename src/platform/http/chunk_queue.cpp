@@ -35,8 +35,9 @@ Task close_when_client_leaves(std::shared_ptr<Connection> connection, bool is_we
     co_await rest.async_wait(asio::use_awaitable);
   }
   // Bytes that are left unread would turn the close into a reset.
+  std::array<char, 512> goodbye{};
   if (connection->is_open())
-    ::recv(connection->socket().native_handle(), nullptr, kLongWrite, MSG_DONTWAIT | MSG_TRUNC);
+    ::recv(connection->socket().native_handle(), goodbye.data(), goodbye.size(), MSG_DONTWAIT);
   connection->close();
 }
 
