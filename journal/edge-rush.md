@@ -34,3 +34,13 @@ When a region returns from a cut, its viewers call the edges that are left in on
 | Now | 762 | 2,984 | | 186 ms |
 
 The 762 gave up after 4 s in the lobby, or found it full.
+
+With the faster writes, one run each:
+
+| To 200 who watch | Served | Hung up on | Told 503 | First video, p90 | The watchers' age, p99 |
+| --- | --- | --- | --- | --- | --- |
+| 1,000 return: 2f768ab7 | 345 | 3,143 | 453 | | 240 ms |
+| Now | 1,000 | 0 | 0 | 0.53 s | 221 ms |
+| 7,000 return, five times the new limit | 1,000 | 24,231 | 4,152 | | 224 ms |
+
+The watchers lose nothing. But a full core makes only about 500 handshakes a second, so at five times its limit most tries still find the lobby full.
