@@ -18,7 +18,11 @@ class Rush : public ::testing::Test {
 
   Fd call(std::uint32_t host) {
     Fd client{socket(AF_INET, SOCK_STREAM, 0)};
-    const SocketAddress own = to_socket_address(Address::v4(0x7f000000 + host, 0), true);
+    // So many would use up the ports of 127.0.0.1 for other tests, also for a minute after their close.
+    const linger at_once{1, 0};
+    setsockopt(client.get(), SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once);
+    const SocketAddress own =
+        to_socket_address(Address::v4(0x7f0f0000 + getpid() % 0x4000 * 4 + host, 0), true);
     const SocketAddress address = to_socket_address(server_.address(), true);
     EXPECT_EQ(bind(client.get(), &own.any, sizeof own), 0);
     EXPECT_EQ(connect(client.get(), &address.any, sizeof address), 0);

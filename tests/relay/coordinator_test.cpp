@@ -45,6 +45,9 @@ constexpr double kGigabitCost = 400 * CpuBudget::kHttpsCost;
 TEST(Coordinator, TheHandshakesOfThoseWhoAreRefusedTakeNoRoomFromStreams) {
   const Coordinator::Plan plan = plan_for({.http_busy = kGigabitCost + 0.4, .http_handshaking = 0.4});
   EXPECT_NEAR(plan.stream_bandwidth.to_kbps(), 1'000'000 * Shard::kMostBusy / kGigabitCost, 100);
+  // The measurement counts. With the usual cost's weight, these streams take (0.4 + 0.08) / (400 + 200) each.
+  EXPECT_NEAR(plan_for({.http_busy = 0.8, .http_handshaking = 0.4}).stream_bandwidth.to_kbps(),
+              1'000'000 + 2500 * (Shard::kMostBusy - 0.4) / 0.0008, 100);
 }
 
 TEST(Coordinator, AShardAndTheWebServerOnOneCoreHaveOneBudget) {
