@@ -20,6 +20,22 @@ And the mesh's timers were made for a delay of 1 s: whatever was 70 ms late was 
 
 Together, and beside two changes of the uplink's estimate, they took 200 viewers without faults from 2.1 to 0.6% bad minutes (one seed).
 
+## When a page gives up on a hole
+
+- **An encoder's pause sent every page to the HTTP stream**, 1.5 s later and all at once. The limit for a hole had followed the delay down from 2.2 s, into the time in which a stream that has stopped still seems to move. `product.page_figures` showed it. The earlier limit now needs a neighbor who has newer video.
+- **A viewer that cuts over to another rung is not stuck**, though its old rung ends. On lines of 5 Mbit/s the needless stream overfilled the line. In one shard of 120, 2 broke promise 3 before, and none after (one seed).
+- **On a full line the picture must stand for 0.9 s first.** A stream that opens just after a step down only doubles the backlog. Of the 48 falls below, 26 had a bad minute in place of 32; with a third of 100 viewers narrowed, 9.2% of the minutes were bad in place of 10.6%.
+
+## How deep
+
+One shard of 120 with faults, steered by counted places, one seed: at 1.8 s, 5.2% of the minutes were bad, at 3,916 kbit/s and 29.1% from servers. At 2.5 s it was 3.8%, 3,811 kbit/s and 29.8%. So depth buys steadiness, and no bitrate.
+The timers' shares were not measured one by one.
+
+## After a cut: not mended
+
+When nine tenths of 80 viewers are cut off or paused for 2 to 4 s, 6 broke promise 3 in two runs. In the five that were traced, a full edge refused the returning page, and only an edge has the keyframe that it needs.
+Asking for the lowest rung after a cut or a refusal, and replacing a stream that stays silent after the line is back ([the patch](unlanded/lowest-rung-after-a-cut.patch)), gave 13. Always asking for the lowest gave 11. The edge refused those too: three fifths of its UDP were not booked.
+
 ## A crowd at a full edge
 
 The change tipped `FullEdge.LetsNoViewerSkipInACrowd`, and so did three small variants of it, each on one seed of 24. Fifteen streams were admitted within 1.5 s, their backlogs overflowed the uplink, and a far joiner's TCP never caught up.

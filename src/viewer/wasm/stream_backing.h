@@ -60,11 +60,20 @@ class StreamBacking {
     const Playback& playback = viewer_.playback();
     if (!playback.playing() || steps_down(now)) return false;
     const HeldSegment* last = last_in_row();
+    // It has given up this rung's lanes for another's, so this one ends on purpose.
+    const bool cuts_over = supplied_lanes() == 0 && !viewer_.swarm().lanes().any_urgent(now);
+    if (cuts_over && now - playback.played_at() < tuning::kTwoTries) return false;
     const Instant hole = last != nullptr ? last->born() : playback.played_at() - playback.delay();
-    if (!line_is_full() && &playback.store() == &viewer_.store())
-      return now - hole > std::clamp(playback.delay() - kOpening, kFresh, kLongestHole) &&
-             viewer_.exchange().stream_moves(now);
-    // A stream would share the line with a backlog, so fresh video must show that the line has room.
+    if (!line_is_full() && &playback.store() == &viewer_.store()) {
+      // Until the longest, a pause of the encoder looks like a stream that moves. It must not send all to the
+      // edge.
+      const Duration patience =
+          is_left_behind() ? std::clamp(playback.delay() - kOpening, kFresh, kLongestHole) : kLongestHole;
+      return now - hole > patience && viewer_.exchange().stream_moves(now);
+    }
+    // A stream would share the line with a backlog, so the picture must stand, and fresh video must show that
+    // the line has room.
+    if (now - playback.played_at() < kOpening) return false;
     const HeldSegment* newest = viewer_.store().find(viewer_.store().holdings().newest);
     return newest != nullptr && newest->born() - hole > kLongestHole && now - newest->born() < kLongestHole;
   }
@@ -102,6 +111,16 @@ class StreamBacking {
 
   [[nodiscard]] const HeldSegment* last_in_row() const {
     return viewer_.playback().store().last_in_row(viewer_.playback().cursor());
+  }
+
+  // Whether a neighbor has video from well behind the hole. The last few segments before a pause reach only
+  // some.
+  [[nodiscard]] bool is_left_behind() const {
+    const HeldSegment* last = last_in_row();
+    const SegmentId hole = last != nullptr ? last->header().id + 1 : viewer_.playback().cursor();
+    const SegmentId ahead = hole + viewer_.store().segments_in(tuning::kStillLive);
+    return std::ranges::any_of(viewer_.neighbors().all(),
+                               [&](const Neighbor* each) { return each->holdings.newest > ahead; });
   }
 
   [[nodiscard]] int supplied_lanes() const {
