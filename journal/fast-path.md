@@ -28,6 +28,19 @@ A first version sent any datagram that way. Padding is 1,452 bytes, which with R
 
 After the firewall every link went back to its channel, which cannot carry that stream. The event had no lower rung. The rows with RTP also had turns of 10 ms, which were then taken out.
 
+## The arena
+
+Simulated with 150 viewers and one seed, so a difference of a few percent means nothing. With RTP, `rtp = 0.8` is set for each class of browsers. Doubled loss is 1%, and 0.4% on fibre.
+
+| | Viewers with a broken promise | Bad minutes | Mean kbit/s | Servers' share |
+| --- | --- | --- | --- | --- |
+| Data channels | 5 | 9.1% | 1,499 | 71% |
+| Data channels, doubled loss | 11 | 12.0% | 1,700 | 67% |
+| RTP | 0 | 1.8% | 1,891 | 55% |
+| RTP, doubled loss | 0 | 5.6% | 1,902 | 56% |
+
+In both runs with RTP the lab says that too many joiners were told to retry for the figures to count.
+
 ## What a tab costs
 
 The whole browser, in percent of a core, without the player. It also receives its own stream.

@@ -20,12 +20,14 @@ Simulated with `tests/transport/bottleneck.h`: CUBIC beside a stream of 70% of a
 | Loss within 0.72 of the 95th percentile | 0.70 / 0.70 | A full buffer has a hard ceiling and jitter has a tail, so this is better on both sides. At 0.6 a radio lost 36% |
 | The same, with the rules below | 0.79 / 0.75 | |
 
-Real processes and whole meshes then showed five more things.
+Real processes and whole meshes then showed six more things.
 
 - **A paced flow meets few of TCP's overflows.** A queue that counts bytes lets our smaller packets in. The floor fell from a half of TCP's rate to a fifth, and a queue that stands for 2 s now lowers the limit by itself. Before that, one run behind 200 ms began to yield only after 22 s.
 - **The fan's own downlink is no middle.** In a simulated arena of 100, guards set 15 limits and cut them 465 times, behind queues of 90 to 190 ms. The receiver now flags nothing while most other sites' datagrams queue too, and the sender leaves the way back out of the queue. That left 2 limits and 1 cut.
 - **A guard for every viewer's whole uplink misfired** when several children had narrow downlinks (23 limits among 13 viewers). Native viewers and data channels yield there already, so it is only for RTP.
 - **On the uplink, loss comes too late.** Behind 200 ms a tab lost next to nothing, so there a queue on most paths is enough.
+- **An edge's own uplink is no middle either.** When its HTTP streams filled it, every link seemed to cross a full buffer. The guards cut lanes, and those pages opened more streams. A queue that most links have now limits none.
+  In a simulated arena of 150 (one seed), that took the viewers with a broken promise from 19 to 5, and the limits from 8 to none. The real runs below were made before this rule, which needs four links.
 - **Wrong guess:** a byte for the count of losses is plenty. Read as signed, 170 losses in one report were none, and TCP got nothing.
 
 ## Real processes
