@@ -1,7 +1,7 @@
 # A way out, and HLS as an input
 
 **Problem.** An organizer with a packager, a CDN and a player could not try mixcast without replacing all three. An open page stayed "interrupted" beside a working CDN,
-and a playlist as `--input` was refused, or as a local file taken for a show of 30 s.
+and a playlist as `--input` was refused, or as a local file taken for a show of 30 s. [Carrying](carrying-hls.md) is the third part of the answer.
 
 ## Where the fallback lives
 
@@ -30,6 +30,10 @@ The frames are taken apart and packed again, not passed on as TS packets. That g
 
 **A wrong guess: numbers identify segments.** With `-hls_flags single_file` and a sliding window, FFmpeg 5.1 writes `MEDIA-SEQUENCE:0` in every playlist. The first cursor took each slide for a restart,
 and the recording had 8 s twice. The test that compares every decoded frame found it. Names now win where they disagree with numbers. hls.js cannot play such a playlist at all.
+
+**A wrong guess: a late track can simply follow.** The first version sent each track by the clock. With a dozen tests on four cores, FFmpeg took over 2 s to start, the audio fell behind,
+and 2 of 10 runs of one test failed. One export had its audio 4 s late. Now frames go out in the order of their times, and wait up to 10 s for the highest variant or the default audio.
+A track that is later than that can still be out of step. Repacking fMP4 without a process would remove the commonest cause.
 
 **The start.** The newest segment may have come a moment or a whole segment ago, and an input that begins with it keeps that as delay for the whole event. So it waits for the next one.
 
