@@ -32,7 +32,9 @@ The frames are taken apart and packed again, not passed on as TS packets. That g
 and the recording had 8 s twice. The test that compares every decoded frame found it. Names now win where they disagree with numbers. hls.js cannot play such a playlist at all.
 
 **A wrong guess: a late track can simply follow.** The first version sent each track by the clock. With a dozen tests on four cores, FFmpeg took over 2 s to start, the audio fell behind,
-and 2 of 10 runs of one test failed. One export had its audio 4 s late. Now frames go out in the order of their times, and wait up to 10 s for the highest variant or the default audio.
+and 2 of 10 runs of one test failed. One export had its audio 4 s late. Now frames go out in the order of their times, and wait up to 10 s for any track.
+A later run had one variant 4 s behind the other. The first guess was that the wait was too short. In fact the late track had taken up the ad's anchor, since both began at the same timestamp.
+A track now keeps to the anchor nearest its own end.
 A track that is later than that can still be out of step. Repacking fMP4 without a process would remove the commonest cause.
 
 **The start.** The newest segment may have come a moment or a whole segment ago, and an input that begins with it keeps that as delay for the whole event. So it waits for the next one.

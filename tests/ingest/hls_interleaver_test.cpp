@@ -49,25 +49,27 @@ class HlsInterleaver : public ::testing::Test {
   std::vector<std::int64_t> stamps_;
 };
 
-TEST_F(HlsInterleaver, KeepsTheTracksInStepThoughTheHighestComesSecondsLate) {
-  for (int number = 0; number < 9; ++number) {
-    if (number < 6) add(1, number);
-    if (number >= 3) add(0, number - 3);
-    run_for(2s);
+TEST_F(HlsInterleaver, KeepsTheTracksInStepThoughEitherComesSecondsLate) {
+  for (const int late : {0, 1}) {
+    for (int number = 6 * late; number < 6 * late + 9; ++number) {
+      if (number < 6 * late + 6) add(1 - late, number);
+      if (number >= 6 * late + 3) add(late, number - 3);
+      run_for(2s);
+    }
   }
   run_for(5s);
-  EXPECT_EQ(stamps_.size(), 12 * kPicturesOfASegment);
+  EXPECT_EQ(stamps_.size(), 24 * kPicturesOfASegment);
   EXPECT_LE(skew(), 200ms);
 }
 
 TEST_F(HlsInterleaver, GoesOnWithoutATrackThatHasDied) {
   add(1, 0);
-  for (int number = 0; number < 4; ++number) {
+  for (int number = 0; number < 10; ++number) {
     add(0, number);
     run_for(2s);
   }
   run_for(1s);
-  EXPECT_EQ(stamps_.size(), 5 * kPicturesOfASegment);
+  EXPECT_EQ(stamps_.size(), 11 * kPicturesOfASegment);
 }
 
 }  // namespace

@@ -28,6 +28,12 @@ TEST_F(HlsTimetable, TracksStayInStepThroughJitterAndAnAdBreak) {
   EXPECT_EQ(place(0, 106s, 56s), 107s);
 }
 
+TEST_F(HlsTimetable, ATrackThatIsBehindIsNotTakenForAnAdWithTheSameTimestamps) {
+  const std::array<Duration, 6> stamps{0s, 2s, 0s, 2s, 4s, 6s};
+  for (int i = 0; i < 6; ++i) EXPECT_EQ(place(1, 100s + i * 2s, stamps[i]), 101s + i * 2s);
+  for (int i = 0; i < 6; ++i) EXPECT_EQ(place(0, 110s, stamps[i]), 101s + i * 2s);
+}
+
 TEST_F(HlsTimetable, APackagerThatCatchesUpAddsNoDelay) {
   EXPECT_EQ(place(0, 100s, 50s), 101s);
   EXPECT_EQ(place(0, 106s, 52s, 4s), 103s);

@@ -21,7 +21,7 @@ const PACKINGS = {
 
 for (const [name, packing] of Object.entries(PACKINGS)) {
   story(`${name} becomes a ladder with every frame, across a restart of the packager with the same file names`, async (show) => {
-    await Promise.all([makeLadderClip(show, "one.mp4", 8), makeLadderClip(show, "two.mp4", 4, { picture: "testsrc" })]);
+    await Promise.all([makeLadderClip(show, "one.mp4", 10), makeLadderClip(show, "two.mp4", 6, { picture: "testsrc" })]);
     const cdn = await startNginx(show, "location = /entry { return 302 /live/master.m3u8; }");
     const record = recordEvents(show, "origin");
     const origin = await show.broadcast("--input", `${cdn.url}entry`, "--events", record.path, "--no-port-mapping");

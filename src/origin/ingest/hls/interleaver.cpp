@@ -10,10 +10,7 @@ constexpr int kPidsOfATrack = 32;        // Half for audio, and half for data.
 constexpr Duration kLeadOfAudio = 50ms;  // So it rides with the picture before it.
 constexpr Duration kMostSkew = 4s;       // Of a frame beyond its segment.
 constexpr Duration kUneven = 200ms;      // The tracks' segments do not end at quite the same moment.
-// Without the highest variant or the default audio, every rung lacks something. Any other costs only its own
-// viewers.
-constexpr Duration kPatienceForMain = 10s;
-constexpr Duration kPatienceForOthers = 1s;
+constexpr Duration kPatience = 10s;      // For a late track. Without it the recording is out of step.
 constexpr Duration kMostHeld = 3min;
 constexpr std::uint8_t kLanguageTag = 0x0a;
 
@@ -91,11 +88,8 @@ Instant Interleaver::next_wakeup() const {
   for (std::size_t track = 0; track < lineup_.tracks.size(); ++track) {
     const Instant end = timetable_.end_of(track).value_or(kLongAgo);
     if (due < end + kUneven) continue;
-    const bool is_main =
-        track == 0 || (!lineup_.tracks[track].is_variant() && lineup_.tracks[track - 1].is_variant());
-    const Instant heard = is_main && heard_.contains(track) ? heard_.at(track) : kLongAgo;
-    wakeup = std::max(wakeup, std::max({end, heard, flows_since_ + Timetable::kReserve}) +
-                                  (is_main ? kPatienceForMain : kPatienceForOthers));
+    const Instant heard = heard_.contains(track) ? heard_.at(track) : kLongAgo;
+    wakeup = std::max(wakeup, std::max({end, heard, flows_since_}) + kPatience);
   }
   return wakeup;
 }

@@ -5,7 +5,7 @@
 namespace mixcast::ingest::hls {
 namespace {
 
-constexpr std::size_t kAnchorsKept = 4;
+constexpr std::size_t kAnchorsKept = 8;
 constexpr Duration kPlay = 1s;              // Between a playlist's durations and its timestamps.
 constexpr Duration kLatestFirst = 1min;     // By which a track may begin behind the others.
 constexpr Duration kLeastBuffered = 300ms;  // Viewers ride out a segment that is so late.
@@ -18,6 +18,20 @@ Instant Timetable::Anchor::due(std::int64_t other) const {
 
 std::optional<Instant> Timetable::end_of(std::size_t track) const {
   return ends_.contains(track) ? std::optional{ends_.at(track)} : std::nullopt;
+}
+
+// An ad's timestamps may be the show's too, so a track that is behind fits anchors that it has yet to reach.
+std::deque<Timetable::Anchor>::iterator Timetable::find_anchor(std::int64_t dts, Instant earliest,
+                                                               Instant latest) {
+  const auto due_if_fitting = [&](const Anchor& each) {
+    return each.due(dts) > earliest && each.due(dts) < latest ? each.due(dts) : kNever;
+  };
+  auto found = std::ranges::min_element(anchors_, {}, due_if_fitting);
+  if (found == anchors_.end() || due_if_fitting(*found) == kNever) return anchors_.end();
+  for (auto next = found + 1; next != anchors_.end() && next->postpones && next->due(dts) > next->at - kPlay;
+       ++next)
+    found = next;
+  return found;
 }
 
 Timetable::Anchor Timetable::place(Instant now, const Download& download, std::int64_t first_dts) {
@@ -36,20 +50,17 @@ Timetable::Anchor Timetable::place(Instant now, const Download& download, std::i
     return others_play || due + download.behind > now - kLeastBuffered;
   };
 
-  const auto fitting = std::ranges::find_if(anchors_, [&](const Anchor& each) {
-    const Instant due = each.due(first_dts);
-    return due > end - kPlay && due < latest && is_in_time(due);
-  });
-  const Instant start = fitting != anchors_.end()      ? fitting->due(first_dts)
-                        : !is_first && is_in_time(end) ? end
-                                                       : std::max(end, fresh);
-  // It moves along, since timestamps wrap.
-  const Anchor anchor{first_dts, start};
-  if (fitting == anchors_.end())
-    anchors_.push_front(anchor);
-  else if (start - fitting->at > 1h)
-    *fitting = anchor;
-  if (anchors_.size() > kAnchorsKept) anchors_.pop_back();
+  const auto found = find_anchor(first_dts, end - kPlay, latest);
+  const bool fits = found != anchors_.end();
+  const bool keeps = fits && is_in_time(found->due(first_dts));
+  const Instant own_start = !is_first && is_in_time(end) ? end : std::max(end, fresh);
+  const Instant start = keeps ? found->due(first_dts) : own_start;
+  const Anchor anchor{first_dts, start, keeps ? found->postpones : fits};
+  if (!keeps)
+    anchors_.push_back(anchor);
+  else if (start - found->at > 1h)
+    *found = anchor;  // It moves along, since timestamps wrap.
+  if (anchors_.size() > kAnchorsKept) anchors_.pop_front();
   ends_[download.track] = start + download.duration;
   return anchor;
 }

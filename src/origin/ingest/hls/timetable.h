@@ -11,7 +11,7 @@ namespace mixcast::ingest::hls {
 // When the frames of each track's segments are due. A packager delivers seconds at a time, and the origin
 // must get them as from an encoder: at their own pace, and with all tracks in step.
 //
-// An *anchor* ties one timestamp to our clock. A segment keeps to the newest anchor that makes it follow its
+// An *anchor* ties one timestamp to our clock. A segment keeps to the nearest anchor that makes it follow its
 // track's last one. If none does, its timestamps have jumped or the packager has lost time, and it sets a new
 // anchor, which the other tracks take up in turn. A packager that stalls and catches up needs none: its
 // backlog is overdue, as an encoder's would be.
@@ -23,6 +23,7 @@ class Timetable {
   struct Anchor {
     std::int64_t dts = 0;
     Instant at;
+    bool postpones = false;  // The timestamps go on from the anchor before, but the packager has lost time.
 
     [[nodiscard]] Instant due(std::int64_t other) const;
   };
@@ -33,7 +34,9 @@ class Timetable {
   [[nodiscard]] std::optional<Instant> end_of(std::size_t track) const;
 
  private:
-  std::deque<Anchor> anchors_;           // The newest first.
+  [[nodiscard]] std::deque<Anchor>::iterator find_anchor(std::int64_t dts, Instant earliest, Instant latest);
+
+  std::deque<Anchor> anchors_;           // The oldest first.
   std::map<std::size_t, Instant> ends_;  // Of each track's last segment.
 };
 
