@@ -36,7 +36,7 @@ set(longest_stories
 list(JOIN longest_stories | longest_stories)
 
 # Each takes over 100 s.
-set(longest_scripts "safety_net|standby|standby_health|files_as_shown|true_picture|ingest|truth|held_up|watch_page")
+set(longest_scripts "safety_net|standby|standby_health|files_as_shown|true_picture|ingest|truth|held_up|watch_page|hls_input|carry")
 
 # These scripts take real clients and bad input to the sanitized servers. `make sanitize` runs the others too.
 set(sanitized_scripts
