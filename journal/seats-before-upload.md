@@ -44,10 +44,14 @@ What fibre and cable tabs offer, as a share of their line or of 20 Mbit/s. Eight
 
 That last form doubled with every reading, and so a tab on 14 Mbit/s could be left believing in 20, untested. Now only a probe doubles, and tests the new rate at once.
 
-Fibre tabs offered 35 to 45 Mbit/s, which takes more than a core. A limit of 30 gave 3,170 kbit/s and one of 20 gave 3,250, which is no difference. One of 14 gave 2,830, against 3,280.
+Fibre tabs offered 35 to 45 Mbit/s, which takes more than a core. A limit of 30 gave 3,170 kbit/s and one of 20 gave 3,250, which is no difference. One of 14 gave 2,830, against 3,280. On a later form of the shard, 26 and 20 both gave 2,890.
+Letting 10 kB instead of 4 wait for a window gained nothing either. Padding costs 1.5 to 3% of the played bytes in these short runs.
 
 ## An uplink that halves
 
 A queue counted as the tab's own only if what got through was over 60% of what was proven. After a halving it never is, so a cable tab with 6.8 Mbit/s left still believed in 10.5 after 13 s, and all its lanes sat in its queue.
 Now the delivery rate under a standing queue replaces the proof, if the tab is behind. It takes two samples in a row, since one may be a hiccup behind a keyframe. `RateRamp.FollowsALineThatHalves…` has the line's rate within a second, with buffers of 50 and 400 ms.
 The older rule, by which a long queue wears the proof down, is still needed where a full buffer drops what no echo reports yet. It also cost a third of the rate at each hiccup, and now ignores a queue that drains.
+
+In a shard whose uplinks all halve, most busy tabs were near their new line within 1.2 s. But the older rule then went on wearing, since the spans after a shrinking are short, and the median cable tab ended at 0.80 of its line.
+It now rests for 2 s after a shrinking, and the median is 0.97. On that seed 2 of 130 viewers still break promise 3 instead of 4, and on another seed 1.

@@ -90,8 +90,11 @@ TEST(RateRamp, FollowsALineThatHalvesWithinASecondWhateverItsBuffer) {
     browser.run_for(20s);
     ASSERT_GT(browser.ramp.rate(), Rate::kbps(10'000));
     browser.line = Rate::kbps(5'000);
-    browser.run_for(1s);
-    EXPECT_NEAR(browser.ramp.rate().to_kbps(), 5'000, 750);
+    browser.share = 1;  // Its receivers have yet to move.
+    for (const Duration span : {1000ms, 500ms, 500ms}) {
+      browser.run_for(span);
+      EXPECT_NEAR(browser.ramp.rate().to_kbps(), 5'000, 750);
+    }
   }
 }
 

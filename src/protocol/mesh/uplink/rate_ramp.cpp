@@ -53,7 +53,9 @@ void RateRamp::note_reading(Instant now, const QueueGauge::Reading& reading, Dur
   const bool busy = was_busy(reading);
   if (busy) tested_ = std::max(tested_, reading.sent);
   const bool burst = bound > std::min(proven_, rate_) * kBurst;
-  if (burst && standing > kLongQueue && !drains) proven_ = std::max(bound, proven_ * kShrink);
+  // Just after the line has shrunk, the spans are too short to bound it beneath such a queue.
+  const bool wears = standing > kLongQueue && !drains && reading.sent - shrunk_ > kLongestSpan;
+  if (burst && wears) proven_ = std::max(bound, proven_ * kShrink);
   const bool judged = proven_ > rate_ * kLeastProof || (busy && standing > kLongQueue);
   if (!queued) {
     const double caution = std::min(to_seconds(now - limited_) / to_seconds(kCaution), 1.0);
