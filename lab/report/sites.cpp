@@ -8,15 +8,20 @@ namespace mixcast::lab {
 namespace {
 
 // Longer than a keyframe interval, or the peak would be that of a keyframe.
-constexpr std::ptrdiff_t kPeakSeconds = 5;
+constexpr std::ptrdiff_t kWindowSeconds = 5;
 
 Json line_figures(const SiteTraffic& site, const SiteTraffic::Direction& line, Duration duration) {
   const std::int64_t total = std::reduce(line.bytes.begin(), line.bytes.end());
-  std::int64_t peak = 0;
-  for (auto from = line.bytes.begin(); from != line.bytes.end(); ++from)
-    peak = std::max(peak, std::reduce(from, from + std::min(kPeakSeconds, line.bytes.end() - from)));
+  std::vector<std::int64_t> windows;
+  for (auto from = line.bytes.begin() + std::min(site.opened / 1s, std::ssize(line.bytes));
+       from != line.bytes.end(); ++from)
+    windows.push_back(std::reduce(from, from + std::min(kWindowSeconds, line.bytes.end() - from)));
+  if (windows.empty()) windows.push_back(0);
+  std::ranges::sort(windows);
+  const std::int64_t copy = site.copy.bytes_in(kWindowSeconds * 1s);
   return {{"copies", ratio(total, site.copy.bytes_in(duration - site.opened))},
-          {"peak_copies", ratio(peak, site.copy.bytes_in(kPeakSeconds * 1s))},
+          {"median_copies", ratio(windows[windows.size() / 2], copy)},
+          {"peak_copies", ratio(windows.back(), copy)},
           {"dropped_share", ratio(line.dropped, total)}};
 }
 

@@ -89,8 +89,9 @@ std::string cost_lines(const Json& r) {
 std::string site_lines(const Json& r) {
   constexpr int kShownSites = 8;
   const auto copies = [](const Json& line) {
-    return fmt::format("{:.1f} (peak {:.1f}, dropped {})", line["copies"].get<double>(),
-                       line["peak_copies"].get<double>(), percent(line["dropped_share"]));
+    return fmt::format("{:.1f} (median {:.1f}, peak {:.1f}, dropped {})", line["copies"].get<double>(),
+                       line["median_copies"].get<double>(), line["peak_copies"].get<double>(),
+                       percent(line["dropped_share"]));
   };
   std::string lines;
   for (int shown = 0; const Json& site : r.value("sites", Json::array())) {
