@@ -48,8 +48,9 @@ void Shard::steer(Instant now, const Level& origins) {
   const Lending& lending = relay_.lending();
   base_ = kWholeStream;
   if (!level.rungs.empty()) {
+    const Rate for_joiners = lending.takes_joiners(relay_.loads()) ? relay_.capacity() : Rate{};
     tracker_.review_grants(now, [&](std::span<tracking::Applicant> applicants) {
-      usher_.update(now, {origins, relay_.loads(), lending.credit(), lending.lent_rung(), relay_.capacity()},
+      usher_.update(now, {origins, relay_.loads(), lending.credit(), lending.lent_rung(), for_joiners},
                     applicants);
     });
     base_ = std::max(usher_.entry(), lending.lent_rung());

@@ -82,6 +82,14 @@ struct Usher::Guest {
   [[nodiscard]] Rung place_at(Rung allowed) const { return fixed ? ceiling : std::max(allowed, ceiling); }
   [[nodiscard]] Rung place() const { return place_at(grant().watch); }
   [[nodiscard]] bool is_sample() const { return settled && applicant->votes && applicant->uplink > Rate{}; }
+  [[nodiscard]] bool hurries(bool is_short) const {
+    return told().watched < std::max(target, grant().watch) && (is_short || told().late || grant().hurries);
+  }
+  // One that finds no lanes for a first picture begins again lower. A page has its HTTP stream meanwhile.
+  [[nodiscard]] Rung restart(Rung entry, Rung lent) const {
+    if (applicant->plays || !told().lacking) return kWholeStream;
+    return applicant->reach == Reach::kBrowser ? entry : std::max(entry, lent);
+  }
   [[nodiscard]] bool can_carry(const Level& level, Rung rung, double slack = 1) const {
     return applicant->plays && place() < rung && rung <= level.rungs.size() && level[rung].live &&
            std::min(uplink, applicant->uplink) * slack >= least_uplink_to_carry(level[rung].rate, true);
@@ -247,7 +255,7 @@ void Usher::choose_base(Instant now, const Level& level, const Places& to_rise, 
 // begins only where places are free now, or else in the lent rung.
 void Usher::choose_entry(Instant now, const Facts& facts, const Places& empty, Guests guests) {
   Places expected = empty;
-  Places present = empty;
+  Places present = empty_places({facts.level, facts.loads}, guests, booking_.share());
   int joiners = 0;
   for (const Guest& guest : guests) {
     expected.add(guest.place(), guest.uplink);
@@ -256,7 +264,8 @@ void Usher::choose_entry(Instant now, const Facts& facts, const Places& empty, G
     joiners += now - guest.grant().joined < kBorrowing;
   }
   entry_ = highest(facts.level, [&](Rung rung) {
-    const bool is_backed = facts.loads[rung].stream * joiners <= facts.capacity;
+    const bool is_backed =
+        facts.loads[rung].stream * std::max(joiners, 1) <= facts.capacity && !booking_.is_short(now);
     Places places = is_backed ? expected : present;
     places.add(rung, Rate{}, std::max(joiners / 2, rung == kTopRung ? kUnseenCrowd : kUnseenJoiners));
     const bool has_room =
@@ -312,12 +321,8 @@ void Usher::grant(Instant now, Rung lent, Guests guests) const {
   };
   for (Guest& guest : guests) {
     tracking::Grant& grant = guest.grant();
-    grant.hurries = guest.told().watched < std::max(guest.target, grant.watch) &&
-                    (booking_.is_short(now) || guest.told().late || grant.hurries);
-    // One that finds no lanes for a first picture begins again lower. A page has its HTTP stream meanwhile.
-    if (!guest.applicant->plays && guest.told().lacking)
-      guest.target =
-          std::max({guest.target, entry_, guest.applicant->reach == Reach::kBrowser ? entry_ : lent});
+    grant.hurries = guest.hurries(booking_.is_short(now));
+    guest.target = std::max(guest.target, guest.restart(entry_, lent));
     const Rung place = guest.place_at(guest.target);
     const bool rises = guest.target < grant.watch;
     if (rises && (place < guest.place() || guest.fixed)) {
