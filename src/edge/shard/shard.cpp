@@ -9,6 +9,7 @@ constexpr double kBusyAtLastLane = 0.8;
 // The share of the viewers' uplinks that their seats let them give in a thin rung.
 constexpr double kReachable = 0.4;
 constexpr double kRoomInMesh = 16;
+constexpr double kAmpleStreams = 8;
 
 }  // namespace
 
@@ -53,7 +54,11 @@ void Shard::steer(Instant now, const Level& origins) {
       usher_.update(now, {origins, relay_.loads(), lending.credit(), lending.lent_rung(), for_joiners},
                     applicants);
     });
-    base_ = std::max(usher_.entry(), lending.lent_rung());
+    // HTTP streams follow joiners down in a crowd. But the top rung is theirs while the edge has it for
+    // several.
+    const bool is_ample =
+        usher_.base() == kTopRung && lending.credit() >= relay_.loads()[kTopRung].stream * kAmpleStreams;
+    base_ = std::max(is_ample ? kTopRung : usher_.entry(), lending.lent_rung());
   }
   for (std::size_t i = 0; i < level.rungs.size(); ++i) {
     Level::Terms& terms = level.rungs[i];

@@ -22,7 +22,7 @@ class Usher {
     const Lending::Loads& loads;
     Rate credit;  // What the edge can lend for good.
     Rung lent = kWholeStream;
-    Rate capacity;  // Of its uplink.
+    Rate capacity;  // Of its uplink. Zero while it has no lanes for joiners.
   };
 
   // Call it a few times a second. It changes the applicants' grants.
