@@ -51,3 +51,18 @@ The origin's own mesh keeps `Steering`: its members are spread over several trac
 - **Carriers of thin rungs gave no more than they took.** Their seats run out first. Up to six viewers of such a rung are left to the edge.
 - **Carriers were let go too soon** when they were counted by grants: climbers still take their old rung for 10 s.
 - **Two roots in each lane take 27 Mbit/s** with this ladder, which is most of a small edge. There each lane now has one.
+
+## Other audiences
+
+| Scenario, one seed | The old steering | Presuming upload | Presuming none while the edge is full or pieces are late |
+| --- | --- | --- | --- |
+| 70 viewers become 280 in 5 s, edge of 63 Mbit/s: broke promise 3; bad minutes | 4; 11% | 9; 55% | 0; 20% |
+| 160 viewers with 2 Mbit/s each arrive in 15 s, the first 34 s: told to retry; bad minutes | not run | 39%; 53% | 16%; 11% |
+| The shard: kbit/s from 45 s on | 1,051 (250 viewers) | 3,471 (a joiner counted in full at once) | 2,506 |
+
+The last column is what runs. It also has a mended guard in the mesh, which had cut the lanes of a full edge, so not all of its gain is the steering's.
+**It pays with a slower start.** The shard's whole audience arrives in 15 s, most enter in 480p, and the run ends while they still climb.
+With 70% phones, a joiner that counted in full at once gave 17% retries and 7 broken promises. One that counts for 30% at first gave 0.6% and 1 (1,703 kbit/s). The old steering had none of either, at 1,045 kbit/s.
+
+**Open.** An audience that is short of upload still enters too high for its first 8 s, since every sharer is presumed to be a usual home. A tab could say whether its estimate still grows.
+Carriers' second rung is the largest part of what is sent and not played, 22% of the played bytes. Keeping middling uplinks in the base rung in their place was not tried.
