@@ -46,7 +46,7 @@ So an address alone changes nothing in the mesh.
 | Tracker | A batch begins with up to three givers from the asker's own address |
 | Stagger | When a lane breaks, a crowd's viewers go outside after an exponential wait of up to 1.5 s |
 
-All figures are simulated, on one seed unless said. Only the last row of each table has the stagger, and with it a stricter repair rule.
+All figures are simulated, on one seed unless said. The stagger came last, with a stricter repair rule, and only runs of all five rules have it.
 
 **Fifty native viewers, with a hairpin** (`office-native` with `hairpin = true`). Every promise held in each run.
 
@@ -86,6 +86,7 @@ The stagger cut the peak, and did not end it. The full 1,000 were not run.
 
 Every promise held, but from 45 s on most of the audience, homes too, fell back to the HTTP stream several times. The first guess was a root that passes its lane only inside. That is at most part of it, as the last row shows.
 The next guess is that the toll draws a shard's only root of a lane away from its edge.
+The fault is still there with the shard's new steering and all five rules: 21.8 copies in (4.9, 84.3) against 12.1 (7.3, 32.4), and a servers' share of 41% against 20%.
 
 **A campus of browsers does not even start**, with the patch or without: the two runs of 200 are identical, and 73% of all joiners are told to retry. Each page first loads 615 kB and takes the HTTP stream, and 6.7 arrive a second.
 The pages of 1,000 viewers alone are 490 s of that line.
