@@ -197,6 +197,7 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [Being offline stopped the page for good, and the safety net could fill its memory](page-dead-ends.md)
 - [The page said "ended" through the next event, and "Live" without a picture](page-false-words.md)
 - [The page jumped once a second if sound came in batches](page-jumped-with-batched-sound.md)
+- [A page lost a second when its edge died](page-lost-a-second-when-its-edge-died.md)
 - [A page could not change its way once its own site was dead](page-needed-its-dead-site.md)
 - [The page showed video twice, or over 6 s old](page-old-video.md)
 - [A page that lost UDP never tried `broadcast`'s WebSocket](page-stayed-without-udp.md)
@@ -229,6 +230,7 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [A program that left could close its successor's port](restart-closes-the-port.md)
 - [After a restart the status said that viewers miss video](restart-counted-as-missed.md)
 - [A restart erased intact segments behind one flipped bit](restart-erased-intact-segments.md)
+- [A restarted origin believed nobody, and moves fed on themselves](restart-on-slow-lines.md)
 - [A backup that was put back exported without the rest](restored-backup-ignored-the-mark.md)
 - [A whole file from a backup made the export fail](restored-file-reads-as-damaged.md)
 - [An origin that took its audience back exported without its rival's part](rivals-part-went-unnamed.md)
