@@ -66,3 +66,13 @@ With 70% phones, a joiner that counted in full at once gave 17% retries and 7 br
 
 **Open.** An audience that is short of upload still enters too high for its first 8 s, since every sharer is presumed to be a usual home. A tab could say whether its estimate still grows.
 Carriers' second rung is the largest part of what is sent and not played, 22% of the played bytes. Keeping middling uplinks in the base rung in their place was not tried.
+
+## Where it stands
+
+| One run each | Broke promise 3 | Bad minutes; worst class | kbit/s; geometric | Servers |
+| --- | --- | --- | --- | --- |
+| `arena.toml`, 400 viewers, seed 7731 | 1 | 5.1%; 25% | 3,139; 2,272 | 23% |
+| `region-returns.toml`, 120 viewers, seed 5501, before this and the deeper buffer | 0 | 5.0%; 36% | 1,548; 1,233 | 77% |
+| The same now | 9 | 4.8%; 8% | 3,001; 2,032 | 47% |
+
+The nine miss up to the first keyframe after their return. That is not traced. The likely cause is that an edge of 18 Mbit/s refuses their streams while it sends the others' backlogs.
