@@ -59,6 +59,8 @@ Ten viewers at 0.5 Mbit/s, with uplinks of 1.5 to 20 Mbit/s, for 36 s. Both play
 **The aim was half of the rival's bytes, and mixcast loses in every row.** A shard feeds two roots in each lane, which is about 2.8 copies with all overhead. The rival gets by with 1.9 to 3.1 copies.
 That floor is the same for a shard of ten viewers and one of a thousand, so the comparison may turn with a larger audience. That was not measured. Nor was the aim's own case of 20 viewers.
 
+With the shard that steers by counted places, the first two rows came to 199 and 186.
+
 Two runs were worse, and are left out of the table because a dozen other tests shared the cores, at load 115: 611 and 898 kbit/s, with one stall. Starved tabs take their lanes from the edge.
 The same happened with eight viewers at 2 Mbit/s on four cores, where the edge sent 85% of the mesh's bytes. **A mixcast tab needs far more CPU than the rival's, and a machine without it saves nothing.** The rival was not run under that load.
 
