@@ -74,5 +74,6 @@ Carriers' second rung is the largest part of what is sent and not played, 22% of
 | `arena.toml`, 400 viewers, seed 7731 | 1 | 5.1%; 25% | 3,139; 2,272 | 23% |
 | `region-returns.toml`, 120 viewers, seed 5501, before this and the deeper buffer | 0 | 5.0%; 36% | 1,548; 1,233 | 77% |
 | The same now | 9 | 4.8%; 8% | 3,001; 2,032 | 47% |
+| `half-the-upload.toml`, 120 viewers, seed 5501 (before: 1 broke and 2.8% were bad, on another seed) | 8 | 14.8%; 53% | 2,409; 1,804 | 46% |
 
 The nine miss up to the first keyframe after their return. That is not traced. The likely cause is that an edge of 18 Mbit/s refuses their streams while it sends the others' backlogs.
