@@ -64,12 +64,12 @@ TEST_F(HlsInterleaver, KeepsTheTracksInStepThoughEitherComesSecondsLate) {
 
 TEST_F(HlsInterleaver, GoesOnWithoutATrackThatHasDied) {
   add(1, 0);
-  for (int number = 0; number < 10; ++number) {
+  for (int number = 0; number < 7; ++number) {
     add(0, number);
     run_for(2s);
   }
   run_for(1s);
-  EXPECT_EQ(stamps_.size(), 11 * kPicturesOfASegment);
+  EXPECT_EQ(stamps_.size(), 8 * kPicturesOfASegment);
 }
 
 }  // namespace

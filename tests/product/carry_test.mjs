@@ -43,8 +43,7 @@ story("hls.js and Shaka get the packager's bytes across an ad break and a change
   for (const player of ["hls.js", "shaka", "hls.js"]) fans.push(await Fan.at(browser, site, player, await show.ticket()));
   await all(fans, (fan) => fan.page.evaluate(() => window.choose(270)));
   await all(fans, (fan) => fan.takesFromMesh());
-  // A page whose thread is held up as it joins keeps to the HTTP stream for a minute (docs/spec/page.md).
-  await all(fans, (fan) => until("its viewer plays", async () => (await fan.viewer()).state === "live", 100));
+  await all(fans, (fan) => until("its viewer plays", async () => (await fan.viewer()).state === "live"));
 
   // The ad's files have the names of the show's, which the mesh goes on carrying.
   const from = segmentsPacked(show) + 3;

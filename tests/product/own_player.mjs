@@ -49,7 +49,7 @@ const PROLOGUE = `
   const note = (url, range, data) => crypto.subtle.digest("SHA-256", data).then((hash) => seen.segments.push({ url, range, hash: new Uint8Array(hash).toHex() }));
   let last = { time: 0, at: Infinity };
   // A decoder that is short of CPU stops the picture too, but with video in the buffer.
-  const isDry = ({ buffered, currentTime }) => buffered.length === 0 || buffered.end(buffered.length - 1) - currentTime < 0.5;
+  const isDry = ({ buffered, currentTime }) => !Array.from({ length: buffered.length }).some((_, i) => buffered.start(i) <= currentTime && buffered.end(i) - currentTime >= 0.5);
   setInterval(() => {
     if (video.currentTime !== last.time && video.readyState > 2) last = { time: video.currentTime, at: performance.now() };
     else if (video.readyState <= 2 && isDry(video) && performance.now() - last.at > 500) [last.at, seen.stalls] = [Infinity, seen.stalls + 1];
