@@ -24,6 +24,6 @@ code of its day, and names the commit. Begin with [lanes](lanes.md), [breaks](br
 | Holes and inputs | [silent partners](silent-partners.md), [only an end parts an event](only-an-end-parts-an-event.md), [connections](connections.md), [input log](input-log.md), [encoding anew](encoding-anew.md), [checking the seams](checking-the-seams.md) |
 | The page, access and reports | [one copy of the page](one-copy-of-the-page.md), [page faults](page-faults.md), [page truth](page-truth.md), [webkit](webkit.md), [slides](slides.md), [many players](many-players.md), [revocation](revocation.md), [viewers reports](viewers-reports.md) |
 | Groundwork for the arena | [path traits](path-traits.md), [a lab that says no](a-lab-that-says-no.md), [changed tests](changed-tests-6.md); `unlanded/` has designs that lost |
-| The arena | [counted places](counted-places.md), [a deeper buffer](deeper-buffer.md), [seats before upload](seats-before-upload.md), [bytes not played](bytes-not-played.md), [changed tests](changed-tests-7.md) |
+| The arena | [counted places](counted-places.md), [a deeper buffer](deeper-buffer.md), [the nearest edge](nearest-edge.md), [seats before upload](seats-before-upload.md), [bytes not played](bytes-not-played.md), [changed tests](changed-tests-7.md) |
 | Tabs, edges and sites | [the guard](guard.md), [RTP](fast-path.md), [a rush](edge-rush.md), [a fleet](edge-fleet.md), [an edge's speed](edge-speed.md), [a site's own HLS](own-site.md), [carrying it](carrying-hls.md), [offices](sites.md), [input that is lost](input-that-is-lost.md) |
 | Results | [baseline](baseline.md), [measurements](measurements.md), [real machines](real-machines.md), [audit](audit.md), [second audit](audit-2.md), [rivals](rivals.md), [the first large simulations](scale.md), [spares](spares-curve.md), [simulations at full size](full-size.md), [the arena on real machines](arena-machines.md), [a million at the top](million.md), [the soak](soak.md) |
