@@ -1,15 +1,14 @@
 # Tests that changed after 15da49bd
 
-A second reader who had changed none of them read them, up to 7ceed31f, and ran none. Changes that only add assertions, or only follow an interface, are left out.
+A second reader who had changed none of them read them, up to f74d0356, and ran none. Changes that only add assertions, or only follow an interface, are left out.
 
 ## Still weaker
 
 | Test | Change | No longer checked |
 | --- | --- | --- |
 | `webkit`, since 11c9a7ac | After a hang before the first picture it starts one more browser. | That WebKit starts. Any hang is excused once, also one in the page's own script, so a page that hung in one start of ten would pass 99 runs of 100. [The hang](webkit.md) is an open bug, and the strict test fails by it. |
-| `carry`, the wait for a viewer | 100 s in place of 40, after one failure in eight runs on a starved machine. Its cause is only inferred. | That a page does not rest from the mesh for a minute as it joins. |
-| `carry`, stalls | After one untraced stall, a stall counts only if the last buffered range is nearly played. | A player that stands at a hole, with video behind it. |
-| `HlsInterleaver.GoesOnWithout…` | 20 s of input in place of 8, since [every track is now awaited](own-site.md) for 10 s. | That a lower variant which dies stalls the others for only 1 s. They now stall for 10, and the test would allow about 18. |
+| `carry`, stalls | After one untraced stall, a stall counts only if under 0.5 s is buffered where the player stands. | A player that stops amid buffered video. A starved decoder is the guess, and is not proved. |
+| `HlsInterleaver.GoesOnWithout…` | 14 s of input in place of 8, since [every track is now awaited](own-site.md) for 10 s. | That a lower variant which dies stalls the others for only 1 s. They now stall for 10, which keeps the recording in step. |
 
 ## Weaker, and repaired
 
@@ -20,6 +19,7 @@ A second reader who had changed none of them read them, up to 7ceed31f, and ran 
 | `page_stream`, the time kept behind edges | It waited 30 s in place of 8 for the deeper buffer. | 26 s, the least that passes. |
 | `hls_input`, the restart | Its clips became shorter in the commit that mended its failure, so the playlist hardly slid. | They have 10 and 6 s again. |
 | `Coordinator.TheHandshakes…` | Its streams cost exactly the default, so a coordinator that measured nothing passed. | A second case has dearer streams. |
+| `carry` | Its wait for a viewer went from 40 to 100 s after one failure in eight starved runs. A stall at a hole was not counted. | It waits 40 s again, so that failure can return. A hole counts. |
 
 ## As strict about a new design
 
