@@ -28,3 +28,4 @@ The last column's are short stalls of pages that were under 15 s old, and had no
 - **Wait out silences for 40% of the buffer**, since most are hiccups: 13 of 44 at 160 ms, in place of 2. For a page without a backup, the early request is all the slack that there is.
 - **Always prefer the stream's keyframe beside a failing viewer.** It may be the last that a dead stream left. Up to 134 segments were missed.
 - **Forget the mesh's keyframe, and change nothing else.** The page then waited for the mesh to pause before it played the edge's, and stood for 3 s.
+- **Let the viewer hold all of a fixed delay.** At a load of 65 to 90, 4 of 6 runs of the test then froze for 0.2 to 0.6 s, though none lost a picture; the programs from before passed 2 of 2. The cause was not traced. Since a held-up worker would do that, the page now keeps what it has beyond 2.5 s. One run has passed since.

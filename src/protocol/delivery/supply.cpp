@@ -159,7 +159,9 @@ std::optional<Supply::DelayBounds> Supply::viewers_delay() const {
   if (!handover_.has_carried()) return DelayBounds{0ms, kJoiningViewersDelay};
   // It holds the buffer, since only there can it repair a hole or step down. Beside a stream, it must be the
   // first with each segment, or it could not take over.
-  const Duration least = std::max<Duration>(std::min(splicer_.delay() - kViewersLead, least_delay()), 0ms);
+  // What the page has beyond the usual delay stays with the page, where it hides a held-up worker too.
+  const Duration most_held = std::min(least_delay(), kDelay);
+  const Duration least = std::max<Duration>(std::min(splicer_.delay() - kViewersLead, most_held), 0ms);
   const bool is_free = handover_.carries() && splicer_.fixed_delay() == 0ms;
   return DelayBounds{
       least, is_free ? std::max(kMostViewersDelay, least) : std::max<Duration>(least, kJoiningViewersDelay)};
