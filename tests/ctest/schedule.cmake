@@ -13,7 +13,7 @@ endforeach()
 # The slots of a pool that a real-time test takes: about twice the cores that it uses on average. The first match counts.
 function(cores_of name result)
   set(cores 0)
-  if(name MATCHES "^lab.ProcessMode.ASmallMesh|^product.(strangers|watch_page|page_ladder_faults|page_menus|ladder_inputs)$")
+  if(name MATCHES "^lab.ProcessMode.ASmallMesh|^product.(strangers|watch_page|page_ladder_faults|page_menus|ladder_inputs|carry)$")
     set(cores 3)  # A shaped mesh; seven attackers beside an event; several browsers; six events at once.
   elseif(name IN_LIST browser_scripts OR name MATCHES "^(lab.(ProcessMode|Machines)|system.*SharedUplink)"
          OR name MATCHES "^product.(audience_figures|demo|relay|safety_net|transcoder|last_pictures|api_standby|two_server_encoder)$")
