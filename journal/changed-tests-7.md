@@ -1,6 +1,6 @@
 # Tests that changed after 15da49bd
 
-A second reader who had changed none of them read them, up to f74d0356, and ran none. Changes that only add assertions, or only follow an interface, are left out.
+A second reader who had changed none of them read them, up to 74ac8a2e, and ran none. Changes that only add assertions, or only follow an interface, are left out.
 
 ## Still weaker
 
