@@ -40,3 +40,8 @@ A track that is later than that can still be out of step. Repacking fMP4 without
 **The start.** The newest segment may have come a moment or a whole segment ago, and an input that begins with it keeps that as delay for the whole event. So it waits for the next one.
 
 Not built: subtitle playlists, cues from playlist tags, and the parts of low-latency HLS, which would save about a segment of delay.
+
+## An End in mid-segment
+
+A fetched segment goes out at its own pace, so an End used to drop the rest of it, up to a whole segment, and the export succeeded. The transcoder had the same problem, and its signs serve here too: the input says that it holds video, the End announces itself and waits a second, and the input gives all that it has.
+Announcing a backlog was not tried: a live playlist always has one, so the End would wait for its limit.

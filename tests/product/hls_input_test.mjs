@@ -47,6 +47,19 @@ for (const [name, packing] of Object.entries(PACKINGS)) {
   });
 }
 
+story("an End while a segment is going out leaves none of it out", async (show) => {
+  await makeLadderClip(show, "one.mp4", 12);
+  const cdn = await startNginx(show);
+  const origin = await show.broadcast("--input", `${cdn.url}live/master.m3u8`, "--no-port-mapping");
+  await origin.says(/waiting for the packager/);
+  await succeeds(pack(show, "-i one.mp4", { seconds: 12, flags: "temp_file+omit_endlist" }));
+  await origin.says(/video is coming in/);
+  await show.endEvent();
+  await succeeds(origin);
+  await succeeds(show.mixcast("archive", "export", "--data", show.data, "--rung", "270p", "--out", "top.ts"));
+  assert.deepEqual(await framesOf(show, "top.ts", "v"), await framesOf(show, "one.mp4", "v:0"));
+});
+
 story("what is not supported is refused at the start, by its name", async (show) => {
   const media = (lines) => `#EXTM3U\n#EXT-X-TARGETDURATION:2\n${lines}\n#EXTINF:2,\na.ts?n=1\n`;
   const eight = Array.from({ length: 8 }, (_, i) => `#EXT-X-STREAM-INF:BANDWIDTH=${i + 1}000\nv${i}.m3u8\n`).join("");

@@ -113,12 +113,15 @@ class Director {
   [[nodiscard]] EventNumber event_number() const { return controls_.event; }
   [[nodiscard]] bool end_requested() const { return end_due_ != kNever || station_.end_is_ordered(); }
 
-  // What had come before End, and waits for its transcoded rungs, belongs to the event.
+  // What had come before End, and waits for its transcoded rungs or its time, belongs to the event.
   bool end_is_due() {
     if (!end_requested()) return false;
     const Instant now = host_now();
-    if (end_due_ == kNever && !options_.plan.renditions.empty()) announce_end(intake_.fd());
-    end_due_ = std::min(end_due_, options_.plan.renditions.empty() ? now : now + kLongestTranscoding);
+    if (end_due_ == kNever) {
+      const bool is_held = !options_.plan.renditions.empty() || delay_is_announced(intake_.fd());
+      if (is_held) announce_end(intake_.fd());
+      end_due_ = is_held ? now + kLongestTranscoding : now;
+    }
     return now >= end_due_ || stop_requested();
   }
 

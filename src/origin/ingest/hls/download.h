@@ -34,6 +34,8 @@ class Muxer {
   virtual Result<> add(Instant now, Download download) = 0;
   // The TS packets that are due.
   [[nodiscard]] virtual Bytes poll(Instant now) = 0;
+  // Also those that could wait, and that a recording needs.
+  [[nodiscard]] virtual Bytes flush(Instant now) { return poll(now); }
   [[nodiscard]] virtual Instant next_wakeup() const = 0;
   [[nodiscard]] virtual bool is_empty() const = 0;
   // Only a packager that outruns real time fills it.

@@ -1,8 +1,11 @@
 #include "origin/ingest/hls/input.h"
 
+#include <unistd.h>
+
 #include "origin/ingest/hls/follower.h"
 #include "origin/ingest/hls/interleaver.h"
 #include "origin/ingest/hls/wrapper.h"
+#include "platform/os/backlog.h"
 
 namespace mixcast::ingest {
 namespace {
@@ -37,6 +40,15 @@ std::optional<Download> await_download(Follower& follower, const Muxer& muxer, b
   return std::nullopt;
 }
 
+// A segment goes out at its own pace, unless the event ends or the origin stops.
+void write_due(Muxer& muxer, Stage::Turn& turn, const InputPlan& plan) {
+  const bool is_last_call = end_is_announced(STDOUT_FILENO) || hurry_is_announced(STDOUT_FILENO);
+  if (const Bytes due = is_last_call ? muxer.flush(host_now()) : muxer.poll(host_now()); !due.empty())
+    turn.write(due);
+  // A transcoder has that sign for itself.
+  if (plan.renditions.empty()) announce_delay(STDOUT_FILENO, !muxer.is_empty());
+}
+
 // Until the master playlist has other tracks, and all that had come is out.
 Result<> publish(Follower& follower, Muxer& muxer, const std::string& who, Stage& stage) {
   std::unique_ptr<Stage::Turn> turn;
@@ -49,7 +61,7 @@ Result<> publish(Follower& follower, Muxer& muxer, const std::string& who, Stage
       if (!turn) turn = stage.claim(who, [] {});
     }
     if (!turn) continue;
-    if (const Bytes due = muxer.poll(host_now()); !due.empty()) turn->write(due);
+    write_due(muxer, *turn, stage.plan());
     if (!muxer.is_empty()) continue;
     const bool has_ended = follower.has_ended();
     if (has_ended) turn->note_goodbye();

@@ -100,6 +100,12 @@ Bytes Interleaver::poll(Instant now) {
   return out;
 }
 
+Bytes Interleaver::flush(Instant /*now*/) {
+  Bytes out;
+  for (const auto& [due, frame] : std::exchange(frames_, {})) write(out, frame);
+  return out;
+}
+
 std::vector<Interleaver::Frame> Interleaver::read(const Download& download) {
   StreamReader& reader = readers_[download.track];
   if (download.is_discontinuous) reader = {};

@@ -17,6 +17,7 @@ class Interleaver final : public Muxer {
 
   Result<> add(Instant now, Download download) override;
   [[nodiscard]] Bytes poll(Instant now) override;
+  [[nodiscard]] Bytes flush(Instant now) override;
   [[nodiscard]] Instant next_wakeup() const override;
   [[nodiscard]] bool is_empty() const override { return frames_.empty(); }
   [[nodiscard]] bool is_full() const override;
