@@ -49,6 +49,19 @@ The clients had two cores here and were starved, so in all rows many played unde
 - Trains begin at 20 streams, since a queue that drops before the kernel cuts a train drops all of it.
 - The next in the profile are recoding (7% of the core, at 300 phones), and `Auction::find` with `Supplier::offer` (4%). A prototype gained 18% by uncoded blocks for those who take all lanes, with an index of places, and part of 12% by reading the socket in turns. Neither is built.
 
+## On a quiet machine
+
+Release 2f768ab7 and dd63d6cd in turn, four times, on 32 idle AMD EPYC cores. The edge had one core, the load had 16, and the stream 2.5 Mbit/s. Steal was at most 0.25 s in a run of 81 s. A client is served if it gets 90% of the video.
+
+| Load | 2f768ab7 | dd63d6cd | Gain, by the medians |
+| --- | --- | --- | --- |
+| 450 HTTPS streams: cores | 0.47, 0.60, 0.60, 0.58 | 0.20, 0.18, 0.20, 0.20 | 3.0 |
+| 2,500 streams offered: served | 639, 606, 563, 478 | 1,322, 1,452, 1,442, 1,162 | 2.4 |
+| 150 data channels: cores | 0.53, 0.51, 0.65, 0.54 | 0.42, 0.36, 0.43, 0.43 | 1.26 |
+| 500 channels offered: served | 210, 190, 185, 168 | 304, 300, 273, 280 | 1.55 |
+
+So the 1,531 streams of the busy machine's single run were too kind, and two of four runs miss the aim of 1,400. The median delay of 450 streams rose from 22–25 to 84–89 ms, and the p99 of the overloaded channels from 283–379 to 326–526 ms.
+
 ## Not done
 
 Eight cores, a real network card, MediaMTX, sealing a body once for all shards, and keeping on HTTPS whoever serves nobody.
