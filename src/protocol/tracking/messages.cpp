@@ -1,5 +1,6 @@
 #include "protocol/tracking/messages.h"
 
+#include "protocol/tracking/edge_layouts.h"
 #include "protocol/tracking/part_layouts.h"
 
 namespace mixcast::tracking {
@@ -342,58 +343,6 @@ void layout(Io& io, Field<Io, EdgeList>& list) {
   io.count(list.hosts, kMaxEdgeHosts);
   for (auto& host : list.hosts) io.u64(host);
   io.bytes(list.signature);
-}
-
-template <typename Io>
-void layout(Io& io, Field<Io, SeatClaims>& all) {
-  io.u32(all.token);
-  io.u64(all.door);
-  io.flags(all.by_http);
-  io.count(all.claims, kMaxSeatClaims);
-  for (auto& claim : all.claims) {
-    io.u64(claim.seat);
-    io.u64(claim.holder);
-    io.choice(claim.step, SeatClaim::Step::kLeave);
-    io.u32(claim.site);
-  }
-  io.bytes(all.mac);
-}
-
-template <typename Io>
-void layout(Io& io, Field<Io, SeatAnswer>& answer) {
-  io.u32(answer.token);
-  io.u64(answer.refused);
-}
-
-template <typename Io>
-void layout(Io& io, Field<Io, EdgeHosts>& all) {
-  io.u32(all.token);
-  io.count(all.hosts, kMaxEdgeHosts);
-  for (auto& host : all.hosts) io.u64(host);
-}
-
-template <typename Io>
-void layout(Io& io, Field<Io, Figures>& figures) {
-  io.u32(figures.run);
-  io.u32(figures.serial);
-  io.sized(figures.region, kMaxRegionBytes);
-  io.percent(figures.load);
-  const auto count = [&](auto& value) { io.counter(value); };
-  for_each_count(count, figures.experience.heads);
-  for_each_count(count, figures.experience.totals);
-}
-
-template <typename Io>
-void layout(Io& io, Field<Io, SentFigures>& sent) {
-  layout(io, sent.figures);
-  io.flags(sent.signature);
-  if (sent.signature) io.bytes(*sent.signature);
-  if (!sent.signature) io.u64(sent.secret);
-}
-
-template <typename Io>
-void layout(Io& io, Field<Io, Summons>& summons) {
-  io.u32(summons.token);
 }
 
 template <std::size_t kIndex = 0>
