@@ -98,6 +98,7 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [A starved viewer can write a segment just after its 6 s](held-up-before-the-write.md)
 - [A hiccup just after End cut off the copy of kept input (open if it never began)](hiccup-at-end-cut-the-kept-copy.md)
 - [HLS dropped all from a still picture to the next keyframe](hls-drops-after-a-still.md)
+- [Chromium's HLS player was counted twice](hls-player-counted-twice.md)
 - [After a hiccup, holes were filled late, and the same time was lost again and again](holes-filled-late.md)
 - [A constant-rate input made honest viewers ban each other](honest-viewers-banned.md)
 - [A huge disk was called nearly full](huge-disk-reads-as-full.md)

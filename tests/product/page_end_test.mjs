@@ -4,6 +4,7 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { runInNewContext } from "node:vm";
 
+import { Strain } from "../../web/strain.js";
 import { Watchdog } from "../../web/watchdog.js";
 
 const read = (name) => readFileSync(new URL(`../../web/${name}`, import.meta.url), "utf8");
@@ -28,6 +29,7 @@ class Page {
     const nothing = () => {};
     runInNewContext(SCRIPT, {
       URL,
+      Strain,
       Watchdog,
       document: {},
       window: { get parent() { return this; } },
@@ -76,6 +78,8 @@ class Page {
         addEventListener = (_, hear) => (this.onStatus = (status) => hear((this.status = status)));
         wishFor = nothing;
         setReportsElsewhere = nothing;
+        allowRtp = nothing;
+        limitUpload = nothing;
         leave = () => (page.viewer = null);
       },
       maxHeightFor: () => 0,

@@ -202,6 +202,15 @@ TEST_F(Reports, ALargeAudienceIsHeardLessOften) {
             R"({"period_ms":80000})");
 }
 
+TEST(HlsAudience, APlayerThatProbesEachPlaylistCountsOnce) {
+  HlsAudience audience;
+  for (const char* name :
+       {"/large/1.ts", "/eng/1.ts", "/large/1.ts", "/eng/1.ts", "/large/2.ts", "/eng/2.ts"})
+    audience.note(Instant{1h}, Address::v4(1, 1), name, 10);
+  audience.tick(Instant{1h});
+  EXPECT_EQ(audience.players(), 1);
+}
+
 TEST(HlsAudience, CountsThePlayersBehindOneAddress) {
   HlsAudience audience;
   Instant now{1h};

@@ -1,6 +1,7 @@
 #include "edge/http/hls_audience.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace mixcast {
 namespace {
@@ -26,7 +27,9 @@ void HlsAudience::note(Instant now, const Address& from, const std::string& path
   Host& host = hosts_[{from.ip}];
   host.heard = now;
   if (!path.ends_with(".ts") || host.chunks.size() >= kMostChunks) return;
-  Chunk& chunk = host.chunks[std::hash<std::string_view>{}(chunk_in(path))];
+  const std::hash<std::string_view> hash;
+  const std::string_view name = chunk_in(path);
+  Chunk& chunk = host.chunks[{hash(name.substr(0, name.rfind('/'))), hash(name)}];
   chunk = {std::min(chunk.takers + 1, kMostPlayersOfHost), now};
 }
 
@@ -41,11 +44,12 @@ void HlsAudience::tick(Instant now) {
   }
 }
 
-// The second most, since a player may ask for one chunk again.
+// The second most of a playlist, since a player may probe one chunk of each, and ask for it again.
 int HlsAudience::Host::players() const {
   int most = 1;
   int second = 1;
-  for (const auto& [name, chunk] : chunks) {
+  for (std::size_t folder = 0; const auto& [name, chunk] : chunks) {
+    if (std::exchange(folder, name.first) != name.first) most = 1;
     second = std::max(second, std::min(most, chunk.takers));
     most = std::max(most, chunk.takers);
   }

@@ -28,7 +28,7 @@ class HlsAudience {
   };
   struct Host {
     Instant heard;
-    std::map<std::size_t, Chunk> chunks;  // By a hash of the name.
+    std::map<std::pair<std::size_t, std::size_t>, Chunk> chunks;  // By hashes of the folder and the name.
 
     [[nodiscard]] int players() const;
   };
