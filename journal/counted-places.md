@@ -72,7 +72,8 @@ Carriers' second rung is the largest part of what is sent and not played, 22% of
 | One run each | Broke promise 3 | Bad minutes; worst class | kbit/s; geometric | Servers |
 | --- | --- | --- | --- | --- |
 | `arena.toml`, 400 viewers, seed 7731 | 1 | 5.1%; 25% | 3,139; 2,272 | 23% |
-| `arena.toml`, 1,000 viewers, seed 7841 | 10 | 6.6%; 16% | 3,043; 2,217 | 22% |
+| `arena.toml`, 1,000 viewers, seed 7841, before this, the deeper buffer and the nearest edge | 2 | 1.3%; 5% | 2,016; 1,547 | 28.5% |
+| The same now | 10 | 6.6%; 16% | 3,043; 2,217 | 22% |
 | `region-returns.toml`, 120 viewers, seed 5501, before this and the deeper buffer | 0 | 5.0%; 36% | 1,548; 1,233 | 77% |
 | The same now | 9 | 4.8%; 8% | 3,001; 2,032 | 47% |
 | `half-the-upload.toml`, 120 viewers, seed 5501 (before: 1 broke and 2.8% were bad, on another seed) | 8 | 14.8%; 53% | 2,409; 1,804 | 46% |
@@ -81,3 +82,6 @@ The nine miss up to the first keyframe after their return. That is not traced. T
 
 The arena of 1,000 told 3.9% of its joiners to retry, so the lab does not count its figures. Of its 6.6 points of bad minutes, 3.7 are stalls of settled viewers, and 1.1 are joiners without a picture. DSL is the worst class.
 It ran before the last changes to the page's rules. Release 2f768ab7 had 1,700 kbit/s, 36% from servers, 2.2% bad minutes and 7 broken promises in the worst of ten seeds, in a lab that charged tabs nothing for their CPU.
+
+**So the change is not yet better overall.** On the same seed it buys half as much bitrate again and 7 points of the servers' share, and pays with five times the bad minutes. The start's p99 went from 1.9 to 6.9 s, and retries from none to 3.9%.
+Which part costs what is not separated. The nearest edge is the first suspect, since it makes shards uneven, and the fullest may be the one that dies ([nearest-edge.md](nearest-edge.md)).
