@@ -51,13 +51,14 @@ TEST(Receivers, TheBodyIsNotWaitedFor) {
 
 TEST(Receivers, ASilentFirstAddressLeavesTimeForTheSecond) {
   const auto server = Server::start(Address::loopback(0), [](const Request&) { return Response{}; });
-  Address other = server->address();
-  other.ip.back() = 2;
+  // An address of this process's own: at a shared one, another test's connection may hold that port.
+  const Address other = Address::v4(0x7f400000 + getpid(), server->address().port);
+  const std::string first = other.to_string().substr(0, other.to_string().find(':'));
   const Listener silent{other};
   const Fd filler{socket(AF_INET, SOCK_STREAM, 0)};  // A listener whose queue is full answers nobody.
   ASSERT_EQ(connect(filler.get(), &silent.at.any, sizeof silent.at), 0);
 
-  const auto lookup = [](const std::string&) { return std::vector<std::string>{"127.0.0.2", "127.0.0.1"}; };
+  const auto lookup = [&](const std::string&) { return std::vector<std::string>{first, "127.0.0.1"}; };
   auto client = Client::open(fmt::format("http://etcd.example.org:{}", other.port), {}, lookup);
   EXPECT_TRUE(client->post("/", "", "", 6s));
 }
