@@ -85,3 +85,5 @@ It ran before the last changes to the page's rules. Release 2f768ab7 had 1,700 k
 
 **So the change is not yet better overall.** On the same seed it buys half as much bitrate again and 7 points of the servers' share, and pays with five times the bad minutes. The start's p99 went from 1.9 to 6.9 s, and retries from none to 3.9%.
 Which part costs what is not separated. The nearest edge is the first suspect, since it makes shards uneven, and the fullest may be the one that dies ([nearest-edge.md](nearest-edge.md)).
+
+Two earlier forms of this steering, with the switches for trying its numbers, are `unlanded/counted-places-early.patch` (against 8be6a4b7) and `unlanded/counted-places-switches.patch` (against 5b5ed44c). Which run above used which is not recorded.
