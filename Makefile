@@ -10,7 +10,7 @@ CTEST = ctest -j $(JOBS) --output-on-failure --no-tests=error --test-dir
 REALTIME = tests/ctest/pools > $(1)/pools.json && $(CTEST) $(1) --resource-spec-file $(abspath $(1))/pools.json -L realtime
 SOURCES = $(shell find $(wildcard src lab tests bench fuzz) -name '*.cpp' -o -name '*.h')
 
-.PHONY: check virtual-tests sanitized-tests sanitized-virtual-tests simulate-large simulate-arena simulate-saved simulate-known simulate-over-bound
+.PHONY: check virtual-tests sanitized-tests sanitized-virtual-tests simulate-large simulate-arena simulate-saved simulate-known
 .PHONY: all wasm packages tests test simulate sanitize audit siege fuzzers fuzz bench compare demo package test-package format format-check lint tidy clean
 
 all: $(BUILD)/build.ninja wasm
@@ -67,27 +67,23 @@ sanitize: sanitized-tests
 # scenarios/own-delays show a bug of journal/bugs, unless it stays mended.
 SAVED = $(wildcard scenarios/sweep/*.toml scenarios/hard/*.toml)
 OPEN = $(wildcard scenarios/hard/open/*.toml)
-STILL_BROKEN = $(patsubst %,scenarios/hard/open/%.toml,seed-2618 seed-4324)
+STILL_BROKEN = scenarios/hard/open/seed-2618.toml
 SIMULATE = nice tools/simulate-all $(BUILD)/bin/mixcast-lab $(JOBS)
 SHUFFLES = nice tools/simulate-shuffles $(BUILD)/bin/mixcast-lab $(JOBS)
-simulate: simulate-large simulate-arena simulate-saved simulate-known simulate-over-bound
+simulate: simulate-large simulate-arena simulate-saved simulate-known
 
 simulate-saved: all
 	$(SIMULATE) "--delay-ms 1800" $(SAVED)
 	$(SIMULATE) "" scenarios/browser-crowd.toml $(SAVED) $(OPEN) $(wildcard scenarios/own-delays/*.toml)
+	$(SHUFFLES) "--delay-ms 1800" scenarios/hard/seed-3085.toml 24 0
 	$(SIMULATE) "--viewers 200" $(patsubst %,scenarios/%.toml,homes jitter corners scarce hd)
 
 simulate-known: all
 	KNOWN_ISSUE=1 $(SIMULATE) "--delay-ms 1800" $(STILL_BROKEN)
 	$(SHUFFLES) "--delay-ms 1800" scenarios/hard/open/seed-2618.toml 16 80
+	KNOWN_ISSUE=sometimes $(SHUFFLES) "" scenarios/own-delays/narrow-downlinks.toml 24 6
 	KNOWN_ISSUE=sometimes $(SIMULATE) "--delay-ms 1800" $(filter-out $(STILL_BROKEN),$(OPEN))
-	KNOWN_ISSUE=1 $(SIMULATE) "" $(filter-out %/narrow-downlinks.toml,$(wildcard scenarios/known/*.toml))
-
-# This one exceeds the bound of simulate-known (docs/open-bugs.md). That check is expected to fail: once it passes, move
-# the scenario back. The bounds over many shuffles come from release 2f768ab7 (journal/changed-tests-6.md).
-simulate-over-bound: all
-	! KNOWN_ISSUE=1 $(SIMULATE) "" scenarios/known/narrow-downlinks.toml
-	$(SHUFFLES) "" scenarios/known/narrow-downlinks.toml 24 30 8
+	KNOWN_ISSUE=1 $(SIMULATE) "" $(wildcard scenarios/known/*.toml)
 
 simulate-arena: all
 	KNOWN_ISSUE=sometimes MOST_PERCENT=3 $(SIMULATE) "--viewers 200" scenarios/arena.toml

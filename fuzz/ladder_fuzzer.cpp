@@ -3,6 +3,7 @@
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "media/ladder_splitter.h"
+#include "media/ts_packing.h"
 #include "protocol/mesh/ladder/piece_note.h"
 #include "protocol/mesh/segments/piece.h"
 
@@ -10,6 +11,9 @@ using namespace mixcast;
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   MIXCAST_CHECK(PieceIndex::read({data, size}).versions.size() <= size);
+  const Bytes media(data, data + std::min<std::size_t>(size, UINT16_MAX));
+  MIXCAST_CHECK(unpack_ts(pack_ts(media)) == media);
+  std::ignore = unpack_ts(media);
   if (const auto note = PieceNote::decode({data, size}))
     MIXCAST_CHECK(note->encode() == Bytes(data, data + size));
   FuzzedDataProvider input{data, size};

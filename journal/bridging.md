@@ -1,7 +1,6 @@
 # Bridging a late lane
 
-**The product bridges only in a shard with a deep buffer**: see [the end](#in-a-shard). Elsewhere, bridging makes recoding beat plain trees under churn and under loss, but each of its two forms fails one saved check.
-The code, its tests and its specification were on a branch, `bridging-trials`, where 2d2ba5a9 bridged and 005badb4 added a rule for neighbor slots. **That branch and its commits are lost**, and this page is all that remains of them.
+The product bridges [in a shard with a deep buffer](#in-a-shard), and [while the origin is hedging](#outside-shards). The sections before those describe a first attempt, on a branch that is lost.
 
 All figures are simulated, times are in ms, and ± is a standard error. *Churn* is 70 s in which as many viewers crash and join each minute as watch.
 *Loss* is 70 s with 5% packet loss, in which a fifth crash each minute. Both have 200 viewers. The rows "without" are of 40b85cb9, a few commits before the branch began.
@@ -69,7 +68,7 @@ Each was added to form A by itself, on seeds 21 to 23. Cells are churn; loss.
 
 Dropping the spares saves 2 to 3.5 points of overhead, but under churn it gives back all that bridging gains at the p99. Both tighter aims cost clean stretches. The branch has none of the three.
 
-## Why meshes without a deep buffer do not bridge
+## Why the first attempt did not land
 
 **Bridging alone** passed `make simulate-saved simulate-known` and all the mesh's virtual-time tests but one.
 In `Pests.FalseDeadlinesDoNotSlowTheMesh`, decode p99 was 888 against a limit of 604.
@@ -104,3 +103,59 @@ One shard of the arena's audience, 130 viewers for 70 s, on early forms of the c
 
 The likely reason for the bitrate is that fewer viewers report late pieces, so the shard books more. Half a percent of the played bytes arrive as dependent mixes.
 The breaks were single skips of a keyframe interval, as in all variants of those runs. Five runs cannot tell whether bridging adds to them.
+
+## Outside shards
+
+The second attempt began at cb587e96, with [packing](packing.md). *Calm* is 300 viewers for 70 s, of whom a fifth crash each minute.
+
+**Against plain trees.** Churn, ten fresh seeds (101 to 110). Every promise held. Neither has spares. `unmixed` ran with the tighter playout aim, which it does not get in the product.
+
+| | Decode p99 | p99.9 | Play p50 / p99 | Clean, % | Overhead, % |
+| --- | --- | --- | --- | --- | --- |
+| `unmixed` | 356 ± 7 | 509 ± 15 | 473 / 1,124 | 89.3 | 19.7, of which seals take 6.5 |
+| **`mixcast`** | **319 ± 5** | **408 ± 10** | 427 / 723 | 99.0 | 13.0 |
+
+That is 19.8 ± 3% off the p99.9, where the aim was 20. What is left is the dead host's own children: they notice after 35 ms, and need a round trip. No code shortens that without sending more.
+
+**The rule's numbers**, on seeds 1 to 4 of churn, without spares, at 1.1 × peak + 20 ms, and bridging at all times:
+
+| Late after, ms | A lane's only packet leaves at | Decode p99 | p99.9 |
+| --- | --- | --- | --- |
+| Never (`unmixed`) | | 346 ± 8 | 476 ± 18 |
+| 10 | 60% of the rank | 327 ± 5 | 418 ± 8 |
+| 25 | 60% | 311 ± 5 | 395 ± 5 |
+| **50** | **60%** | 318 ± 5 | 393 ± 10 |
+| 40 | 80% | 316 ± 4 | 393 ± 7 |
+| 35 | 40% | 338 ± 9 | 456 ± 10 |
+
+We had guessed that a bridge must come before the children's own repair, at 35 ms. It need not, and an eager one is more often dependent.
+
+**Each change by itself.** Calm, seeds 11 to 14. Before them, a like run had played at 530 ms with 14.5% overhead.
+
+| | Decode p99 (p99.9) | Play p50 / p99 | Clean, % | Overhead, % |
+| --- | --- | --- | --- | --- |
+| Bridging at all times, no spares, an aim of peak + 0.3 × (peak − usual) | 306 (368) | 407 / 606 | 98.8 | 10.4 |
+| And a request expires 100 ms before its segment is due | 305 (368) | 404 / 606 | 99.2 | 10.5 |
+| With 40 ms instead | 307 (370) | 408 / 609 | 99.3 | 10.5 |
+| **100 ms; a dependent packet is asked of two; bridging and the tighter aim only while hedging** | 310 (388) | 411 / 744 | **99.6** | 10.5 |
+| The first row with a joiner's cushion of 100 ms, three seeds | 310 (375) | 414 / 603 | 98.7 | 10.6 |
+
+Both rules for requests came from traces of single glitches. Three of six were a keyframe's repair, expected to take 300 to 450 ms, and waited for past its time. After that, six of nine were a dependent packet whose first repair brought nothing.
+The last row's three changes were not measured apart, and its gain in clean stretches is within the noise. The smaller cushion did not make the start sooner (762 against 759 ms).
+
+**Why only while hedging.**
+
+- With one root a lane, every host holds the same rows, so a bridge is always dependent. `Succession.NoSegmentIsLostWhenEveryRootCrashesAtOnce` then missed two segments. Such an origin no longer hedges, which also ends its early repairs.
+- In `homes.toml` (150 viewers, two seeds) bridging gained nothing in three forms: decode p99 678 against 681. Its tail is keyframes and hiccups.
+- The tighter aim without bridges costs clean stretches: browsers had 85% for 88% (80 viewers, three seeds), and `hostile.toml` 96% for 98.5% (100 viewers, two seeds). So those keep the old aim.
+
+**It has a price.** Hedging begins some seconds into an event, and bridging helps most just then. With 100 viewers and dying roots in the first 22 s, decode p99 was 333 ± 11 with bridging at all times, 388 ± 6 while hedging, and 400 ± 10 before.
+**Next:** a signed bit of its own for "several roots a lane", in place of hedging. It needs a field in `Dealing`.
+
+**The hogs' rule** of the table above is in the product now. The attack took the story's p99 from 327 to 406 ms, where without the rule it was 300 to 627, and doubles it on none of eight seeds.
+
+## Not done
+
+- **Homes at 900 ms.** It plays at 1.8 s for the reserve of `safe_delay()`. A prototype that kept the reserve only on jittery lines played at 892 ms, and had 89% clean stretches for 98%. We steer by bad minutes, so it stays.
+- **A start in 450 ms.** Those who join a full house take 490 to 580. Three round trips and a keyframe take about 300, the knock 40, and [earlier tries](quick-start.md) found no more.
+- **Longer turns** would take a viewer from 2.2 to 1.3% of a core, but add [20 ms and more](cpu.md) to the decoding, and the playout aim leaves no room for that.

@@ -15,7 +15,7 @@ The figures are percent of the played bytes, roughly, as the mean of two seeds.
 | Not counted apart: SCTP's acknowledgements, handshakes, HTTP streams beside the mesh, loss, and what was still in buffers | 20 |
 
 Spares, repairs and statuses, which were the suspects, are small. A carrier of 720p takes six lanes and three seats, and gives 13 to 16 lanes. One that took only the lanes that it passes on would save
-most of the 22, but it could not verify, and a sealed row does not fit one of Chromium's packets. That is the next thing to build. RTP removes the acknowledgements and half of the headers.
+most of the 22, but it could not verify, and a sealed row does not fit one of Chromium's packets. [It would take too many seats](few-carriers.md). RTP removes the acknowledgements and half of the headers.
 
 The edge's coded packets were 12: roots 4.4, phones behind symmetric NATs 3.2, loans 2.5, repairs 1.2, and backlogs 0.5. So to ask it later could save 4 points at most.
 

@@ -15,4 +15,4 @@ So the fault needs a network that fetches three chunks sooner than a decoder sta
 | The player tries again after an error | The watch page does that already, after 3 s. In the test it would hide real errors. |
 | The test's network delivers a reload only when the playlist has grown | Chosen. Every assertion stays. With the race forced, by calling `play()` after the third chunk, 4 of 4 runs fail without it and 4 of 4 pass with it. |
 
-A bare `<video>` on a fast network still has the fault, and docs/open-bugs.md lists it.
+A bare `<video>` on a fast network still has the fault, and docs/hls.md lists it.

@@ -80,3 +80,77 @@ No test's limit or seed changed. A tmpfs is kinder than a disk, as a second read
 **What went wrong.** Eight branches at once each rebuilt every test program, and linked the lab with LTO, before each merge. A change of `tracking/messages.h` recompiles about 750 objects,
 and nothing was merged for half an hour. Linking the lab by lld without LTO takes 0.4 s. Merging first and building main once was much quicker.
 A queue for compile slots between ccache and the compiler let a file change after it was hashed, and the cache then served a wrong object to every checkout.
+
+## The browser tests on a shared host
+
+**Problem.** `page_ladder_firefox` lost about a second of pictures in 3 of 7 runs, and ten more scripts had each failed once under load.
+
+The machine is a virtual one, and its host takes cores away when it is busy. By `/proc/stat`, in steps of 5 s, the host took 1.3 cores in the mean while 8 to 16 were wanted, 2.6 at 16 to 24, and 7.5 above that.
+So each run below was counted by the share that was taken from its own five cores. Two or three tests shared those, with compilers at times, on code that changed between runs.
+
+| Failures of runs, with this much taken | Under 10% | 10 to 29% | 30 to 56% |
+| --- | --- | --- | --- |
+| `page_ladder_firefox` | 0 of 3 | | 4 of 8 |
+| `page_ladder_mesh` | 0 of 1 | 0 of 2 | 7 of 7 |
+| `page_ladder_stream` | 0 of 2 | 0 of 1 | 4 of 6 |
+| `page_ladder_faults` | | 1 of 3 | 5 of 5 |
+| `page_menus` | 0 of 5 | 1 of 3 | 2 of 3 |
+| `offices` | 0 of 3 | | 0 of 6 |
+| `carry` | 0 of 1 | 0 of 1 | 0 of 6 |
+| `embed` | 0 of 2 | | 0 of 4 |
+| `demo` | 0 of 1 | 0 of 1 | 0 of 3 |
+| `edge` | | 0 of 1 | 0 of 4 |
+| `edge_fleet` | | 0 of 2 | 0 of 3 |
+| `rewind_failover` | | 0 of 3 | 0 of 2 |
+| `source_to_screen` | | 0 of 2 | 0 of 2 |
+| `event_ledger` | | | 0 of 3 |
+| `way_out` | | | 0 of 2 |
+
+Four runs are left out, during which the kernel's lock on network devices was stuck. One of those failed. The runs under 10% are few, and all older than the last changes of the mesh.
+So the first five scripts now run alone, which costs about four minutes. The count that led to this, in 2c960be1's message, has one of the runs that are left out here.
+
+### Pictures
+
+The player dropped all undecoded pictures at a keyframe if over 15 were waiting, as a sign of a slow machine. But a thread that was held up for half a second hands the decoder as many at once.
+Now the backlog must last 0.5 s, or be over 60. It was no regression. In Firefox, with eight busy loops of 0.7 s on the page's thread and 19 to 42% taken:
+
+| | Gaps among the decoded pictures |
+| --- | --- |
+| 2f768ab7 | 10 |
+| Before | 11 |
+| After, with the cheaper taps | 2, 1 and 0 |
+
+The test's own taps read each picture twice as RGB. Drawing and reading took 5.2 s of every 10 on Firefox's thread, against 2.1 without taps, and 2.5 with the cheaper ones (one run each, and the last with less taken).
+The rule and the taps were not measured apart in a browser. The rule has a test on virtual time in `good_guest`. We also suspected the driver's polling, but it took under 5% of the thread.
+
+### What still fails on a slow machine
+
+- **Audio has holes although its data has come.** Up to 50 frames waited in Chromium's `AudioDecoder`, and nothing was scheduled for up to 1.8 s. It seems to need a turn of the page's thread for each frame of 21 ms.
+  With 38% taken, that thread was 72% busy: 21 points in the browser itself, 15 in `drawImage` without a GPU, and about 7 in the taps.
+- **We first blamed long stops of a core.** A process on each core that woke every 10 ms was late by over 100 ms once in the first eight minutes. The host slows the cores evenly.
+- **`page_ladder_mesh` lost 11 to 32 pictures at its step down** in three runs with 36 to 41% taken, probably because it noticed the fall late. In five logged runs the page asked for the lower rung after 0.53 to 0.58 s four times, and after 1.35 s once.
+  The test narrows the line while the viewer is 2.45 s behind. Simulated, that loses nothing at any of 20 moments, and neither does 2.2 s. At 1.9 s, 1 of 10 loses.
+
+### The other old failures
+
+| Script | Cause |
+| --- | --- |
+| `rewind_failover` | It lacked 20 pictures up to a keyframe, which fits the old rule for a slow machine. |
+| `event_ledger` | By the archive's notes, the primary lost a starved etcd for 1.5 s just as its partner stopped. So End rightly stayed 202. |
+| `way_out` | The program could not be run (`EACCES`), probably because it was being linked. |
+| `demo`, `edge`, `edge_fleet`, `embed`, `source_to_screen` | Not reproduced, and not traced. |
+| Firefox does not reach the mesh in 40 s | Seen once after 37a3bd13, and once in 2f768ab7. Not traced. 49 of 49 further starts took under 9 s. |
+
+**Next.** Decode audio in a worker, and play it from an AudioWorklet. Count the first five scripts again on an idle machine.
+`playsFromMesh` also accepts "0 supplying you", so it should ask for at least one.
+
+## A fuzzer's find, and five slots
+
+A full run failed in `kept_fuzzer`, as far as can be told from the end of its output: here that fuzzer passed one run of 10 s, and failed both of 60 s. It was a real overflow: the mark of a loss of unknown extent reaches from the earliest time to the latest.
+Every fuzzer then ran for at least 60 s from an empty corpus, and that one five times, with no other find.
+
+With eight slots a pool, 12 of 951 real-time tests failed in one pass of 521 s, while the host took 6 to 15 of the 32 cores. Eight of them, all but the browsers' and `SharedUplink`, passed when run by themselves.
+In `ingest`, viewers had skipped segments that they had decoded in time, after standing still for 0.4 to 0.7 s. Pools now have five slots. That makes the pass longer, so the aim of 15 minutes is given up for fewer failures by chance.
+
+With five slots, and the five tests of an unbroken ladder alone, all 960 passed in one pass of 1,019 s. Before it, a cold `.ci/run` on the same programs, with up to half of the CPU stolen, took 36 minutes for all that comes first.
+It failed only by one story's limit on wall time ([changed-tests-9.md](changed-tests-9.md)). Three passes in a row were not made.

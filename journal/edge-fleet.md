@@ -29,3 +29,10 @@ A redirection was the first idea for HLS players. But a player may reload the UR
 So the edge fails `/readyz`, serves on, and closes each connection after its answer, since a balancer of connections never moves one that is kept alive.
 The first run of the test found that a player can get a playlist from one edge, and ask another for its newest chunk a moment too early. That was a 404, and is now held until the chunk is there.
 The drain is off by default, because the documented stop takes 2 s.
+
+## With pages
+
+`bench/edge_fleet_pages.mjs` replaces a pool's only edge twice under two real pages, one in the mesh and one without WebRTC. Neither may miss a segment. It passed 5 of 6 runs that had two cores each, on a machine with up to 40% steal. In the other the pages showed no picture from the start, which was not traced.
+Three at a time on four cores, 5 of 6 missed segments, mostly in both pages and several times, and at a load of 150, 3 of 4 failed. So it is no test of CI yet. Next: run it twenty times on idle cores, and note when each break comes.
+
+**`product.edge_fleet` on a starved machine** failed 2 of 8 runs at a load of 65 to 120, and 10 of 10 at 150. Of 243 skips in four traced runs, 242 were of segments that the viewer held whole: it had itself been held up. The test is unchanged.

@@ -44,3 +44,19 @@ With the faster writes, one run each:
 | 7,000 return, five times the new limit | 1,000 | 24,231 | 4,152 | | 224 ms |
 
 The watchers lose nothing. But a full core makes only about 500 handshakes a second, so at five times its limit most tries still find the lobby full.
+
+## Five times the limit, again
+
+A profile of that run showed a circle. Accepting and resetting 15,000 connections counted as other work, so the handshakes' share fell to its least, and more callers came back.
+
+- **The lobby holds 12,000**, apart from the places of open connections. A waiting caller has no TLS buffers, so it costs a few kB, where a place can cost a hundred.
+- **Whoever has waited for 2 s goes behind the others.** In a first-come queue that is longer than the callers' patience, every handshake is begun for one who is about to leave. That is by reasoning: the rig has no round trip, so it cannot show the gain.
+
+9,000 call in one second at a core with 200 who watch, and leave after a 503. They try again after 4 s without an answer. Idle EPYC cores, old and new in turn, three times:
+
+| | Hung up on | Admitted | Answered after, p50 / last | The watchers served; their age, p99 |
+| --- | --- | --- | --- | --- |
+| b2691eab | 28,019 to 29,166 | 559 to 749 | 5.6 to 6.3 s / some not in 15 s | 200; up to 476 ms |
+| Now | **0** | 988 to 1,189 | 5.4 to 6.0 s / 10.5 to 11.0 s | 200; 236 ms in the one run noted |
+
+**What stands in the way** is the handshake itself. A 503 needs one, and a full core has time for about 850 a second, so 7,300 to 8,300 tries still ran into their own 4 s. A page whose link names several edges has asked the next after 0.3 s.

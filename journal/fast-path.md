@@ -55,14 +55,66 @@ The whole browser, in percent of a core, without the player. It also receives it
 They add a wait to each hop, and a simulated crowd failed with them. So they are in `unlanded/sending-in-turns.patch`. The simulator's cost of a tab is unchanged, and the same for RTP.
 
 By `perf`, of a small relay's CPU 46% is the worker, 22% WebRTC's thread, and 24% the threads that talk to the network process. Our WebAssembly and JavaScript together are 19%.
-AES in JavaScript takes 38 µs a datagram, so 3 points of a core at 4 Mbit/s and 9 at 16. The bundled libsodium has no AES-GCM. Links between two browsers could use its ChaCha20 instead, which was not tried.
+AES in JavaScript takes 38 µs a datagram, so 3 points of a core at 4 Mbit/s and 9 at 16. The bundled libsodium has no AES-GCM.
 
-## Not landed: packets within 1,200 bytes
+## ChaCha20 between browsers
 
-RTP's are. Servers still send a browser up to 1,480 bytes when rows are sealed, or when under 5% of the audience are browsers, and a tab's padding takes two packets.
-`unlanded/packets-within-1200-bytes.patch` cuts those up, and shortens the padding. With it one of ten phones missed 3 s in `Pages.OnAModestLineKeepToOneSource`, 75 s into the run. The cause was not traced.
+| Option | Verdict |
+| --- | --- |
+| WebCrypto's AES | Every datagram would wait for a promise |
+| AES in WebAssembly | A cipher of our own to keep, and still without AES instructions |
+| No inner cipher between browsers | The introducer could read and forge the link |
+| ChaCha20-Poly1305 on every link with a browser | An edge would pay for what saves a tab one or two points |
+| **ChaCha20-Poly1305 where both ends are browsers** | 5.6 to 8.2 µs for 1,100 bytes, against 44 to 78, in Node on a busy machine |
+
+By arithmetic that saves a tab 2.5 points of a core at 4 Mbit/s, and 7 at 16.
+`quiet.sh tabs` of [the rig](unlanded/edge-rig.patch) measured five whole tabs on a quiet machine of 32 cores, old (b2691eab) and new in turn, three times. The benchmark of the next section ran beside it, on other cores.
+
+| Percent of a core, at the Mbit/s sent | Old | New |
+| --- | --- | --- |
+| A stream of 2.5 Mbit/s: the busiest tab | 38 at 4.3; 42 at 3.9; 51 at 5.7 | 36 at 3.6; 38 at 3.6; 42 at 5.0 |
+| A stream of 6 Mbit/s: the tab nearest to 4 Mbit/s | 59 at 4.2; 62 at 3.3; 70 at 3.9 | 56, 57 and 55, each at 4.2 |
+| The same: the busiest tab | 93 at 13.1; 93 at 10.8; 94 at 9.8 | 72 at 8.8; 80 at 11.6; 79 at 10.5 |
+
+**Both aims are missed:** 30% at 4 Mbit/s, and 55% at 16. No tab sent as much as 16. The estimate that the first aim would barely be met was wrong.
+The gain is clear only with the heavy stream, and it is not the cipher's alone: the new code has other changes, and its cores waited less for the host (3 to 7 s a run, against 15 to 48).
+The simulator still charges the old cost. The rest is the browser's own: each datagram crosses two threads and a process.
+
+## Real pages while RTP fails
+
+`bench/rtp_fails.mjs` runs ten Chromiums and two Firefoxes in a ladder of up to 6 Mbit/s, at 110 ms and 2% loss, and drops all RTP halfway.
+Its first run, with three pages on a starved machine, found that after a switch of rung a page's segments were not the published bytes. The viewer renumbered their continuity counters, as `watch` must for other players. The page's players need none of that, so it is off there.
+
+On a quiet machine of 32 cores, old (b2691eab) and new in turn, three times, with 35 s in each half:
+
+| | Old | New |
+| --- | --- | --- |
+| Pages with a broken promise, of 12 | 12, 12, 12 | **0, 0, 0** |
+| Of those, pages that were not smooth | 5, 9, 4 | |
+| With RTP: segments in the 6 Mbit/s rung | not known | 99.8, 95.7, 88.2% |
+| With RTP: segments missed | 0, 0.1, 2.6% | 0.2, 0, 0% |
+| With RTP: the edge's bytes for each played | not known | 0.09, 0.11, 0.14 |
+| Without: segments at 2.5 Mbit/s; at 0.6 | not known | 0, 78, 78%; 98, 18, 14% |
+| Without: segments missed | 5.0, 9.9, 5.7% | 0.2, 0.1, 0.1% |
+| Without: the edge's bytes for each played | not known | **4.75**, 0.75, 0.75 |
+
+The old pages renumbered their counters, so each broke the promise of exact bytes, and most of their segments match no rung.
+**The aim of no broken promise is met.** But without RTP the mesh saves little. In the worst run nearly all fell to the lowest rung, while the edge sent almost five times what they played. That was not traced.
+
+## Packets within 1,200 bytes
+
+Servers cut longer datagrams up, and a tab's padding is shorter. A first try at this made one phone of `Pages.OnAModestLineKeepToOneSource` miss 3 s, which was not traced. It passed on the later code.
+
+## A NAT that rebinds
+
+The browser notices nothing, since a host answers ICE's checks from any port. Its pings failed after 1.5 s, and it dialed again.
+Finding the channel by ICE's user name would wait for the next check, up to 2.5 s. So a record from an unknown port is tried against the members at that IP address whose numbers it would continue, and the channel keeps its name.
+A new IP address still needs a new channel: following it would let a client aim the stream at a stranger. Only a unit test has run this.
 
 ## Not built: both address families
 
 A browser dials only the candidate at the address that the introducer has seen, since any other could be a third party's, who would get 4,500 bytes of checks for one short call.
 A second family therefore needs a tracker that has seen both, or a call that is padded to a third of that.
+
+Three things stand in the way. A tab learns its other address only from a STUN server of that family, and hosts answer a bare request only from a site that has a channel, since the answer is longer. A shard has one address, so the link's trackers would get a request for each of a million viewers' connections.
+And the mesh knows a viewer as captive or not, where a phone with IPv6 is captive only toward some. The next step is an edge that reports an address in each family, and a tab that opens a channel to both.

@@ -27,6 +27,12 @@ Rewind, a failover, a page opened while the first server was dead, and a switcho
 Both exports had 1,799 of the 1,800 frames. The last frame was in neither server's input, so the copier probably lost it as its sender closed.
 Five more runs that also recorded the copier's output lost nothing, so that is not proved. Nor did 60 runs of the copier alone, into a file, at a load of 130 on 32 cores.
 
+**The third run** followed the guides at 7a86c480, with a script in five network namespaces and no browser: one server, an edge, a pool, a revocation, an in-house edge, the report,
+etcd's logins, a switchover and a `kill -9`, and a site's HLS as an input and carried. Every command worked as printed, and both servers of the pair exported all 1,200 frames. Two things were wrong:
+
+- No guide said to name the edges in the link, though the choice of the nearest edge and every simulated figure assume it. It is a step now.
+- After a carried event, the log offered a command that exports the gray carrier as an MP4, without a word.
+
 ## How the manual is cut
 
 | Option | For | Against |

@@ -52,3 +52,39 @@ The two versions ran in turn, on a quiet machine of 32 cores. Each was judged by
 | | new | 299 / 803 | 1,805 / 2,011 | 1,787 / 3,399 | 98.4 | 17.2 | 2.24 |
 
 So the mesh without edges is no faster, and a viewer takes 2 to 3% more CPU. The new finals on seed 9423 had a viewer with 21 neighbors, so by the contract that run's figures do not count.
+
+## Real processes, against 2f768ab7
+
+The release (old) and a6638df6 (new) ran in turn on a quiet 32-core machine, each judged by its own lab. Times are p50 / p99 in ms.
+
+| Finals, 1,000 | Version | Play | Start | Clean, % | Bad minutes, % | Overhead, % | CPU, % of a core |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 9421 | old | 561 / 1,654 | 762 / 1,962 | 99.0 | 0.56 | 17.1 | 2.27 |
+| | new | 423 / 808 | 735 / 2,045 | 99.5 | 0.16 | 10.3 | 2.35 |
+| 9422 | old | 572 / 1,344 | 749 / 1,953 | 98.9 | 0.51 | 17.1 | 2.25 |
+| | new | 435 / 988 | 737 / 2,041 | 99.4 | 0.21 | 10.4 | 2.36 |
+| 9423 | old | 553 / 761 | 759 / 1,900 | 100.0 | 0 | 17.0 | 2.21 |
+| | new | 429 / 1,164 | 735 / 2,239 | 99.6 | 0.09 | 10.3 | 2.32 |
+
+Every promise held. Viewers play 24% nearer to live, and the aim of 11% overhead is met. **The worst seed misses the aims of 420 ms and of 99.5% clean stretches**, and those of a start in 450 ms and 1.4% of a core are far off.
+A viewer takes 4 to 5% more CPU and 3 MB more memory, and the start's p99 is 0.1 to 0.3 s later. At 7a86c480 the same seeds played at 425, 428 and 419 ms, with 99.9, 99.3 and 99.6% clean. So the changes since then show no gain here.
+
+| Arena, 250 | Version | Viewers with a broken promise | Bad minutes, % | Mean kbit/s | From servers, % | Overhead, % | Play, p50 | Start |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 78201 | old | 1 | 10.3 | 1,711 | 55 | 111 | 1,842 | 969 / 2,733 |
+| | new | 0 | 2.6 | 2,751 | 30 | 77 | 2,495 | 845 / 5,784 |
+| 78202 | old | 0 | 2.4 | 1,673 | 53 | 103 | 1,812 | 967 / 2,328 |
+| | new | 0 | **16.5** | 2,809 | 28 | 76 | 2,486 | 875 / 2,918 |
+| 78203 | old | 1 | 6.2 | 1,823 | 52 | 107 | 2,010 | 968 / 2,422 |
+| | new | 0 | 0.5 | 3,107 | 24 | 70 | 2,499 | 849 / 3,076 |
+| 77101 | 7a86c480 | 0 | 6.4 | 3,122 | 25 | 70 | 2,486 | 872 / 3,233 |
+| 77102 | 7a86c480 | 0 | 1.6 | 2,192 | 32 | 67 | 2,488 | 831 / 3,084 |
+| 77103 | 7a86c480 | 0 | 7.1 | 2,496 | 32 | 78 | 2,499 | 890 / 6,497 |
+
+The picture has 1.6 to 1.7 times the bitrate, and the servers' share is about half. That costs 0.5 to 0.7 s of delay, a later p99 of the start, and 6.0 to 6.4% of a core against 4.3 to 4.6%.
+**All three seeds miss the aims for so small an arena**, 3,200 kbit/s and 22% from servers, and two miss 1% of bad minutes.
+
+- On 78201 and 77103, 2.8 and 2.5% of the joiners were told to retry, so by the contract those figures do not count. It was not traced.
+- In the new version's turn on 9422 and 78202, the cores waited 320 s in all for their host, against 4 to 71 s in the other turns. The arena's lab warned of packets 8 ms late. That may explain the 16.5%, but the run was not repeated.
+
+**Next:** trace the retries on seed 78201.

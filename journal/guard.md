@@ -46,6 +46,64 @@ A first rig shaped the uplink on the host that ran TCP. The kernel then keeps TC
 
 **The price.** A viewer whose only supplier is behind that bottleneck, in an event without a ladder, played every frame before, and now misses 14 to 61% while the upload lasts. Where another supplier had room, nobody missed any.
 
+## Two needless cuts
+
+**A stream that left TCP its half anyway.** A sweep over lines showed that the price above was also paid where nothing was gained. The proof of room needed a mean under 40% of the fastest 50 ms, and TCP's packets dilute that train. Once paced, a link never proves room again.
+Simulated, 2.6 Mbit/s at 60 ms, eight seeds. Cells are the stream's part that passed / TCP's share.
+
+| Room, train, memory | 5.5 Mbit/s, 25 ms | 5.5, 200 ms | 6.5, 25 ms | 4.0, 25 ms |
+| --- | --- | --- | --- | --- |
+| No guard | 1.00 / 0.53 | 1.00 / 0.54 | 1.00 / 0.58 | 1.00 / 0.39 |
+| 40%, 50 ms, 3 s, as before | 0.40 / 0.81 | 0.33 / 0.85 | 0.58 / 0.76 | 0.26 / 0.83 |
+| 50%, 50 ms, 3 s | 0.53 / 0.75 | 0.77 / 0.65 | 0.75 / 0.69 | 0.25 / 0.84 |
+| 50%, 50 ms, 10 s | 0.95 / 0.55 | 1.00 / 0.54 | 1.00 / 0.58 | 0.46 / 0.70 |
+| **50%, 30 ms, 3 s** | **1.00 / 0.53** | **1.00 / 0.54** | **1.00 / 0.58** | 0.25 / 0.84 |
+
+The long memory would keep the guard off for 20 s after a line narrows. With 5 ms of jitter at each end, the chosen row passes 0.73 in the first cell (0.55 before), and TCP's worst seed of a stream of 80% falls from 0.79 to 0.42.
+Links from one address now prove their room together. A stream of over half the line must still lose video, or TCP could not have its half.
+
+**A phone's own keyframes.** The 95th percentile of the delay follows a keyframe's queue upward, so each random loss in it was "at the top". In a simulated shard of 48, an edge cut idle lines 3 and 7 times in two runs.
+
+| 2.7 Mbit/s alone on 3.2, with 2% loss: passed | |
+| --- | --- |
+| Before | 0.72 |
+| Only a queue that *stands* replaces the majority of flagged losses | 0.84 |
+| The top is at least the deepest queue that has lately built up | 0.93 |
+| Both | 1.00 |
+
+With all these rules that shard had no cuts, and its bad minutes fell from 5.5 and 7.5% to 2.6 and 3.4%. That build had an edge's uncoded blocks too.
+
+- **Wrong guess: any queue proves the buffer.** The model has one queue, and passed. With real processes a keyframe also queued for 50 ms on the edge's own line, which hid every overflow of the 25 ms buffer behind it, and TCP kept 20 to 33%. Only a queue of over 100 ms counts now.
+  That second queue also lifts the 95th percentile, and is probably part of the 42 to 44% above.
+- **A standing queue alone lowers a limit only to a fifth of the first.** Six links behind 200 ms had fallen to 0.10 to 0.14 of their stream, and now keep 0.23, while TCP has 0.82.
+
+Real processes on a machine with much steal, one run each, beside an edge on 4,000 kbit/s with 25 ms: TCP got 2,363 (before: 2,494), and with an ample uplink at the edge 1,551 (before: 1,981). **So half is not assured there.**
+
+`quiet.sh tabs` of [the rig](unlanded/edge-rig.patch) repeated this on a quiet machine of 32 cores, old (b2691eab) and new in turn, three times. One native viewer takes 2.5 Mbit/s from an edge, at 60 ms, with no lower rung. The edge's uplink is ample, except in the first row.
+
+| Line, buffer | Old: TCP, kbit/s | New: TCP, kbit/s | Old: the viewer missed, % | New: missed, % |
+| --- | --- | --- | --- | --- |
+| 4,000, 25 ms, an uplink of 1.8 copies | 2,245; 2,350; 1,380 | 2,730; 2,001; 2,356 | 52, 55, 4 | 74, 34, 56 |
+| 4,000, 25 ms (six runs) | 1,283 to 2,211 | **1,606 to 1,988** | 0 to 72 | 18 to 53 |
+| 4,000, 200 ms | 2,753; 2,805; 2,524 | 2,712; 2,787; 2,580 | 70, 64, 58 | 64, 58, 65 |
+| 6,500, 25 ms | 3,229; 2,780; 3,434 | **2,830**; 3,572; 3,622 | 0, 0, 0 | 0, 0, 0 |
+| 6,500, 200 ms | 3,639; 4,569; 4,902 | 4,790; 4,125; 4,796 | 0, 35, 57 | **50, 6, 52** |
+
+**The aim that TCP keeps half is missed behind a short buffer:** in all six runs at 4,000 with an ample uplink (40 to just under 50%), and in one of three at 6,500 (44%).
+**The first needless cut remains with real processes.** At 6,500 with 200 ms the model passes the whole stream, but the real viewer lost up to half while TCP took up to 74%. [The next section](#why-the-proof-of-room-fails) says why.
+No row shows a gain over the old code that is larger than the spread of the runs.
+
+## Why the proof of room fails
+
+Two more runs at 6,500 with 200 ms logged the receiver's detector at each datagram. Neither lost video, but both lacked the proof for seconds at a time.
+It needs a train of twice the mean, which is about 4.6 Mbit/s. The fastest recent train was 3.4 to 5.9 beside TCP.
+
+- **The stream limits the train, not only the line.** Before the line was narrowed at all, the fastest was 2.8 to 4.4. That clip's keyframes are small. The model's weigh ten frames, which is why it passes.
+- **The stream came over two links from the edge's host**, two thirds over one of them. Their means are added, but each has its own trains.
+
+So the guard cuts whenever TCP's overflows meet a stretch without proof, and a paced link never proves room again. Nothing was changed.
+To try, in this order: give the model small keyframes; count the trains of one address together; let a limited link send one train of 30 ms every few seconds.
+
 ## Not solved
 
 - A short buffer on a fast, long path. With 25 ms at 110 ms, TCP kept 0.14 of 20 Mbit/s beside one link, and 0.22 of 5 Mbit/s beside six (simulated). It backs off so far that we lose too seldom to notice.

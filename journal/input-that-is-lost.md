@@ -48,6 +48,20 @@ A loss is dated by the last cut before it, not by when it was noticed: that can 
 
 An End with a stop just behind it closes the input at once, and a frame may be in the pipe by chance. Calling that a loss would fail whole exports, so there only a backlog of 256 KB counts.
 
+## The last cases
+
+| Loss | Rule | Not chosen |
+| --- | --- | --- |
+| A crash while a UDP sender waits 2 s for its turn | After 150 ms of the publisher's silence, the waiting streams are the log's *tail*: a file under the next number, which the next real bytes replace by a rename. No reader changed. | A shorter wait would hand the show to a spare at each hiccup. A mark of loss would lose what can be kept. |
+| `mixcast-ingest` hangs at a stop or an End | The origin asks the kernel whether bytes wait in that process's sockets. If so, and it has written nothing for 0.4 s, that is a loss. | A ping shows only that the thread which answers is alive. |
+| A loss before the event's first cut | It is dated by its own time, or after an End by the event's beginning. An event with nothing else then has a hole, and the next has none. | |
+| A disk that is full for a moment during a backlog | The log keeps its files, and writes again later. It used to begin anew, and a crash then cost the whole backlog. | |
+| A start on a full disk after a crash | The oldest recording gives way if it may. Otherwise the start fails, and the log stays. It was deleted. | Running without the log: what is stored meanwhile would hide the log's place. |
+
+The tail's marks first had the time of each sender's first datagram. In 4 of 20 crashes the origin's last cut was born after that, so the adoption sought its place in the wrong sender, whose clip looked alike, and lost it.
+They now have the time of the logging.
+
 ## Not covered
 
-A loss before an event's first cut is only logged. A stop cannot tell a `mixcast-ingest` that hangs from one that has nothing to say.
+- A hang behind libsrt's own thread, which empties the socket.
+- A disk that refuses 64 MB of a backlog, and a crash after that. The loss is only logged.

@@ -30,7 +30,7 @@ A page that had once connected never tried HLS, since it could not tell dead ser
 A fallback that has died with the origin is thus never played, nor are its last seconds shown twice. Pages ask no fallback in a break that their site confirms.
 
 Without fallbacks, a page that no server has answered tries its own site's HLS. One that was told "full" does not, since nothing admits HLS players.
-Firefox has no HLS of its own, and gets no fallback. hls.js would have to be fetched while the page's site still lives.
+Firefox has no HLS of its own. If the event has a fallback, it fetches hls.js behind its first picture, while the page's site still lives.
 
 ## The component's states
 

@@ -47,3 +47,6 @@ Secrets go to names, and are replaced for all others, so nothing in a viewer dep
 - A revoked edge whose ticket has another subject gets the new secrets, until that is revoked too.
 - A pair of `mixcast origin` shares no revocations. The successor then has new secrets, and running trackers keep them from the edge, but a restarted tracker does not.
 - A revoked edge keeps the key to which tickets are sealed, until the next run. It opens no video.
+
+Not built, for the first: a tracker could remember which ticket's subject came from the address of a listed edge, and refuse it once that edge is revoked. It would forget that at a restart,
+and would also refuse a replacement that was given the same ticket. Letting every edge show its credential in place of a ticket, as a pool's replicas do, would end the case for all who use it.

@@ -34,6 +34,21 @@ Ranges are over three runs, and each playlist of p2p-media-loader ran once. A st
 The aim was half of p2p-media-loader's delay and server bytes at once. **That holds only against its playlist of 5 s.** At 10 s the bytes are equal, at a fifth of the delay.
 mixcast's servers sent four copies in all, as they did for four viewers: two roots in each of two shards. The stalls of LL-HLS were not traced.
 
+## Again, at 136cf02c
+
+The same script on a quiet 32-core machine, with the systems in turn. MediaMTX's two kinds ran side by side, on 16 cores each. Ranges are over three runs, and p2p-media-loader ran once.
+
+| System | Delay, p50 | Delay, p99 | Click to a moving picture, p50 (worst) | Time stalled | Servers, kbit/s a viewer |
+| --- | --- | --- | --- | --- | --- |
+| mixcast, 20 viewers | 2.85 to 2.89 s | 2.88 to 3.05 s | **0.64 to 0.66 s** (1.5) | 0 | **562 to 586** |
+| MediaMTX, WebRTC, 10 | **0.09 to 0.10 s** | **0.13 to 0.14 s** | 1.59 to 1.77 s (2.3) | 0 to 0.1% | 2,461 to 2,463 |
+| MediaMTX, LL-HLS, 10 | 1.61 s | 2.77 to 3.30 s | 1.89 to 1.99 s (2.2) | 2 to 10% | 2,607 to 2,690 |
+| p2p-media-loader, 10 s, 20 | 10.17 s | 10.64 s | 1.57 s (1.8) | 0 | 925 |
+
+**The page plays a second further behind live than at 3aa9a5b3.** The likely cause is [its deeper buffer](deeper-buffer.md), but that was not traced here. These links are too good to show what the buffer gains.
+p2p-media-loader's servers sent 925 kbit/s where they had sent 595, in the same version. So one run of it says little, and half of its bytes is still not shown here.
+[Carried HLS](carrying-hls.md#with-20-viewers-on-a-quiet-machine) has its own comparison.
+
 ## Viewers for each server core
 
 The server is held to one core, on loopback, at 2.5 Mbit/s, and no viewer uploads. A viewer is served if it gets 90% of the video in ten seconds.
@@ -56,6 +71,6 @@ above, servers fed one viewer in five.
 
 ## Where mixcast loses
 
-- WebRTC from a server is 1.7 s nearer to live, and LL-HLS 0.2 to 0.3 s in the median.
+- WebRTC from a server is 2.8 s nearer to live, and LL-HLS 1.3 s in the median.
 - With 30 s of delay, p2p-media-loader's servers send a third less. With four viewers, mixcast's send more than any other's.
 - An edge that is offered too many HTTPS streams [admits far fewer than it can carry](edge-overload.md#on-a-quiet-machine-with-one-and-eight-cores).

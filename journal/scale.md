@@ -13,7 +13,7 @@ That is seed 1, at ced8d94. Every promise held at each size. The origin grows wi
 gain little depth, and a viewer's cost is flat.
 
 At that commit and 1,000 viewers the simulator gave a p99 of 356 to 381 ms and 13.8% overhead, and real processes 387 to 393 ms and 12.5%.
-The mesh has changed much since, and the [README](../README.md#figures) has newer figures.
+The mesh has changed much since, and [the manual](../docs/figures.md) has newer figures.
 The simulator does not model a viewer's turns of 4 ms, or a busy machine.
 
 ## Large runs

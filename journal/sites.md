@@ -33,9 +33,9 @@ Where a way through the LAN exists, the mesh finds it often, because it is quick
 
 Existing scenarios are unchanged: `homes` and `arena` with 40 viewers print the same verdict before and after.
 
-## Taking the stream once: tried, and not landed
+## A first design, which harmed browsers
 
-[unlanded/offices.patch](unlanded/offices.patch) needs no set-up and no new message. A *mate* is a neighbor at one's own public address whose link has opened, with a round trip under 25 ms.
+It was kept as `journal/unlanded/offices.patch` in b2691eab, and needed no set-up and no new message. A *mate* is a neighbor at one's own public address whose link has opened, with a round trip under 25 ms.
 So an address alone changes nothing in the mesh.
 
 | Rule | |
@@ -76,7 +76,7 @@ Native viewers without a hairpin still take 51 copies, since they know no privat
 The first misses are of video born at 29 to 38 s, when viewers still arrive and the first desks fail. A stampede is the likely cause: one break sends everybody outside, which fills the line and breaks the other lanes.
 The stagger cut the peak, and did not end it. The full 1,000 were not run.
 
-**Why it has not landed: it harms browsers.** In `office`, the first four rules took 16.0 copies in to 9.7, and 11.7 out to 0.8. After other changes to the page and the mesh, the same rules gave this:
+**It harmed browsers.** In `office`, the first four rules took 16.0 copies in to 9.7, and 11.7 out to 0.8. After other changes to the page and the mesh, the same rules gave this:
 
 | | Copies in (median, peak) | Out | The servers' share |
 | --- | --- | --- | --- |
@@ -91,13 +91,62 @@ The fault is still there with the shard's new steering and all five rules: 21.8 
 **A campus of browsers does not even start**, with the patch or without: the two runs of 200 are identical, and 73% of all joiners are told to retry. Each page first loads 615 kB and takes the HTTP stream, and 6.7 arrive a second.
 The pages of 1,000 viewers alone are 490 s of that line.
 
-## What is left, in order
+## The design that landed
 
-1. Trace the roots in `office` at 45 s. Try the toll only for lanes that no outsider takes from us, and let a root go on feeding outsiders until it has been replaced.
-2. Let a joiner at a known site try its mates before the HTTP stream, and hold joiners back while the line is full. The viewer's code must be cached before the event, or come from a mate.
-3. Send an address's viewers to one shard, up to a limit that spares a carrier's. `StreamSite` deals shards in turn, and `EdgeDirectory::take_place` at random. Each shard is one more copy.
-4. Native viewers without a hairpin. A tracker must not pass private addresses on, since strangers share a carrier's address. Let viewers broadcast a tag of the channel in their LAN and dial who answers.
-   Leads and introductions must then name a private address only to mates. The lab routes private addresses, but no program uses them yet, so with real processes that path has not been run.
-5. Idle links: a status to an edge or a spare outsider from each of 1,000 desks is several copies by itself. Only those near the top of a lane need them.
-6. A viewer has at most 8 links to one address, its own included, and a cheat's address is shunned. Both need an exception for one's own site. Ladders and tickets have not been tried.
-7. The edge inside the network, its guide, and the saving in the event's report have not been begun.
+[The specification](../docs/spec/sites.md) has its rules. All figures here are simulated, with one seed, unless said.
+
+**Why browsers got worse.** Both guesses about roots were wrong. A trace showed all 50 pages opening their HTTP stream within 40 ms, about every 16 s, with no lane broken. One packet had been lost outside, and so was missing at every desk.
+The toll made each importer ask its mates for it, one after the other, and each refused. After 1.4 s the pages gave the mesh up. Their 100 streams filled the edges, which is what hurt the homes.
+An importer now never asks a mate that has not advertised the segment.
+
+| Copies in: mean (median, peak) | Importers ask any mate first | Only one that has it |
+| --- | --- | --- |
+| `office` | 26.0 (19.7, 84.4), servers' share 47% | 6.3 (2.7, 26.2), 19% |
+| `office-native` | 2.0 (1.2, 4.9), 32% bad minutes | 2.1 (1.5, 5.1), no bad minute |
+
+**Why the campus stampeded.** A joiner had lacked its lanes "for ever", so the wait before going outside never applied to it. And a full line forbids moves, also the one move that would relieve it.
+With both mended, 200 native viewers on a line of ten copies went from 8.8 copies (2.7, 29.1), 9% bad minutes and a start p99 of 4.3 s to 1.8 (1.7, 3.5), none and 1.0 s. The two were not measured apart.
+
+| Other steps | How it showed | Gain |
+| --- | --- | --- |
+| A dial to a private address goes ahead beside one to the public address | For 10 s no desk met a mate: a host was dialed at one address at a time | `office-native` from 7.8 copies to 2.0, with the next |
+| A joiner in a known crowd waits for its mates | The edge's link opens first, so each page ordered about 1,200 packets from it | Those fell to none after the first 10 s |
+| Those whom an in-house edge feeds are next in line | When it died, they waited 1 to 2 s before they turned to the backup | With the repair rule, the peak fell from 74 copies to 6.5 |
+| Importers' ranks | By reasoning: two that move under each other are both cut off | Not measured by itself |
+
+**Finding the LAN without a hairpin.** A tracker could pass private addresses on to the same public address, but a carrier's strangers share that. A well-known multicast port would be one more open port, and several viewers on a host would have to share it.
+So the tracker passes on only a port, and the asker broadcasts to it. The price is that each subnet takes its own copy.
+
+**One shard for a site.** Hashing the address would also put a carrier's thousand phones into one shard. Instead shards report the sites whose viewers really feed each other, and the trackers list the largest group's shard as if it were an in-house edge.
+That reuses the whole way inside. It needs two of a site to meet by chance, which 50 viewers do in up to a few hundred shards.
+
+**The in-house edge** is found through the servers outside, since a link is the same for everybody and DNS would need more set-up. The page, not the server, decides to go outside, so a list that is a second stale costs only 300 ms.
+A real Chromium at first never reached it: a public page needs HTTPS and the person's permission, or a policy, to fetch from a private address.
+
+**Those without a LAN.** An arena of 120 gave the same figures with the tracker's tries at one's own address and without. `carrier` took 55.4 copies before and after, with a start p99 of 1,000 and 1,002 ms.
+Guests who share the address of an in-house edge and cannot reach it had a start p99 of 0.98 s (browsers) and 0.86 s (native).
+Fifty behind a carrier's hairpin, with uplinks of only 0.5 to 3 Mbit/s, kept every promise and took 36 copies.
+
+## Where it stands
+
+[The figures](../docs/figures.md#offices) of the offices are of 83bd936d, on seeds 11 and 12, which no rule had seen. With tickets (seed 13), `office` took 7.3 copies (2.9, 26) and kept every promise.
+The campuses and the real run are of builds a little before it. With a ladder, such a build took 4.6 copies (3.2, 11.5) of the top rung, and played that rung.
+
+- **Browsers miss 3 copies in the mean.** In the median they import one copy by lanes. The rest is HTTP: each joiner's page, code and first seconds, and each page that returns from a pause. The 50 joins are the peak.
+- **The campus of 1,000 collapses**: 62% on time, 68% of the joiners told to retry, and 236 copies offered to a line of ten. It was not traced, as one run took 25 minutes. The likely cause is that 33 arrive each second,
+  and the line is full before four have reported a mate, after which nobody can get the first whole copy. It was not run with an in-house edge.
+- **Fifty real native viewers** took 1.2 copies. The judge then saw the viewers play a segment over 6 s old, all at the same place, and their own reports say 98.8% on time. The machine was at a load of 90 with much steal, and the run was not repeated.
+- **Four real Chromiums without a box took 1.4 copies**, and 1.0 once their one failure had passed, with 99.0% on time. The report gave them a peak of 7 viewers, since those who move stay members of their old shard for a while.
+- **Eight saved almost nothing.** At 0.4 Mbit/s, they took 8.5 copies and played 73% on time. Some did feed each other. They shared three cores of a machine at a load of 60, which may explain both: a starved tab is over 25 ms away, and falls back to HTTP. It was not traced, and had no control.
+- **`product.offices` has not passed 20 times.** Its first story failed 9 of 12 runs that shared three cores three at a time. In the three that were traced, all viewers' lines came late in the same millisecond, mostly before the fault, so the host had stood still. The other two stories passed each time.
+
+**A dozen Chromiums on idle cores do save.** `KIND=chromium FANS=12` of `bench/office.mjs` ran three times at 34545ce3, at 1 Mbit/s, on half of a quiet 32-core machine. They took 1.71, 1.78 and 1.69 copies and sent 0.15, with 100% on time and no stall.
+The line carried 1.1 to 1.3 copies in calm. Each of the two replaced viewers raised it to 3.1 at most, for about 10 s. So the eight above were probably starved.
+
+Next, in order:
+
+1. Hold a site's joiners back at the tracker until its first few have the stream, and admit them as fast as mates have places. Trace `campus-native --viewers 600` first.
+2. Let a page at a known crowd take its first seconds from a mate, or from the lowest rung only.
+3. Fetch the viewer's code from the in-house edge, with a hash in the page.
+4. Let the lab's real clients link inside a LAN.
+5. Keep a site to one or two rungs, and name no carriers there.

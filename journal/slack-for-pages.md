@@ -17,4 +17,4 @@ All runs are simulated, on seeds that no fix was tuned on. "Before" is 5eda0ee1.
 **What went wrong.** The retest in Chromium found two faults that the simulator had not. A page whose mesh was heard but never carried stayed in the lowest rung for good, which is mended.
 A page that had given up the mesh did not return to it when its edges failed. It now does within 11 to 15 s, where 45bcb271 took 7 s, and it stays black if its site has failed too.
 
-**Not landed.** Keeping the origin's links when a ladder begins took the missed segments from about 11% to 3.2% in one run, which still breaks the promise. The patch is in `unlanded/`. [Another fix](bugs/ladder-restart-dropped-links.md) mended it.
+**Not landed.** Keeping the origin's links when a ladder begins took the missed segments from about 11% to 3.2% in one run, which still breaks the promise. The patch is `unlanded/origin-keeps-links-into-a-ladder.patch`. [Another fix](bugs/ladder-restart-dropped-links.md) mended it.

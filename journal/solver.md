@@ -19,3 +19,17 @@ the solver at all when no lane has a better offer and nothing is overdue.
 
 **Wrong guess.** We expected the solver's quality to matter. Its inputs mattered more: offers are up to 600 ms old and many
 receivers act on the same one, so about a quarter of all standing orders are refused. A refusal costs one round trip.
+
+## Where the flow beats a greedy rule
+
+`--strategy greedy` serves the most urgent need first, each unit from wherever it is then cheapest. We let it solve each real problem both ways (simulated, 120 to 150 viewers, one seed each):
+
+| | Plans of lanes | Greedy's costs more | Greedy leaves a lane unplaced | Plans of repairs | Costs more | Orders fewer |
+| --- | --- | --- | --- | --- | --- | --- |
+| `homes.toml` | 12,087 | 8.1% | 0.4% | 54,034 | 2.0% | 0.01% |
+| 5% loss | 5,516 | 9.6% | 0.7% | 161,507 | 1.8% | 0.01% |
+| 3 Mbit/s on the finals' uplinks | 5,066 | 7.1% | 1.3% | 40,892 | 0.7% | 0.1% |
+| `scarce.toml` | 62,940 | 11.9% | **4.3%** | 550,995 | 2.2% | 0.4% |
+
+So the flow finds a better plan for one in ten, most of all with scarce slots. **No viewer can tell.** In `scarce.toml` with 120 viewers on four seeds, 84.2% of the windows were whole with the flow and 84.8% with greedy, and 1.1 and 1.0% patchy.
+A lane that stays unplaced is planned again within 20 ms, and a slot that one viewer wins in a shortage another loses. We know of no audience in which the flow wins. It takes 2% of a simulated viewer's time.

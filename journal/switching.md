@@ -35,11 +35,11 @@ Traces gave five causes.
 | New lanes stall a picture that plays 500 ms behind | The delay first grows to 900 ms |
 
 These five went in together, with a limit on how fast a rung admits climbers. On the narrow downlinks, broken runs fell from 9 to 3 of 24, but the bitrate fell from about
-2,060 to 1,710 kbit/s. In the brief's audience, 42 of 58 climbs to the top timed out.
+2,060 to 1,710 kbit/s. In the audience with the finals' uplinks, 42 of 58 climbs to the top timed out.
 
 **A climber must give before it takes.** A probe used to bid nothing and take only free places, so that it could withdraw unnoticed. A rung with 1.9 times its need in upload
 has too few of those. Now that withdrawing drains, a climber brings up to 70% of its uplink. With a base rung that falls less readily, that took the narrow downlinks
-to 2,326 kbit/s, and the brief's audience from 2,575 to 2,708.
+to 2,326 kbit/s, and the audience with the finals' uplinks from 2,575 to 2,708.
 
 **Pacing climbers** at two in 5 s, plus half the rung, took 40 s to move 30 viewers. The next try was 16, or the rung's size, and it is now 32. On 100 browsers 16 gave 1.9, 2.0 and 0.9% bad minutes,
 against 0.9, 4.3 and 0.9% with no limit, which is no proof at that size. It is kept for large audiences.

@@ -80,3 +80,48 @@ The runs found three faults:
 A real page was also counted twice for a moment, in about one run of `product.page_figures` in fifteen. The likely cause: its viewer said only from its first tick on that it reports elsewhere. It now says so from its first request.
 
 The three Chromiums played 3 to 4% less by the report than by their frames, and started 0.4 to 0.6 s later. The likely cause is that the page waits for a picture that moves, and the script took the first still.
+
+## Counted twice, and not at all
+
+An outside check found a peak of 2 for one page, a site of 7 for 4, and an event with stalls but no minute. Each had a cause of its own, and each fix has a test that fails without it.
+
+| Symptom | First guess | Cause | Fix |
+| --- | --- | --- | --- |
+| 2 for one page | Its viewer and its report both count | The audience is a sum of counts that servers take up to a second apart, and a dead edge's last one stands for 2 s. A maximum keeps every such overlap | A peak must last for four counts |
+| 7 for 4 | | A viewer left a shard without a word, and stayed a member for three heartbeats: 6 s, or 18 s for a browser | It says goodbye once another tracker has admitted it |
+| Stalls and no minute | The report at the End is lost | That report arrives. The page stayed for the next event, and its `before_ms` made the server go on with a minute that the last event had counted | `before_ms` begins anew at each End |
+
+By reading, two more: a page gave its goodbye up after 5 s, which a full line often needs, and a native viewer's seconds since its last heartbeat were never booked.
+
+| Not chosen | Why |
+| --- | --- |
+| A peak that lasts 20 s, and no goodbye | It hides the stale members from one figure, and leaves them in `viewer_s`, the saved bytes and the live count. |
+| A shard stops counting those whom it has sent on | A guest who cannot reach the in-house edge would drop out of the count. It also misses the moves that a viewer makes by itself, as in an encoder's break. |
+| A goodbye as soon as the viewer turns away | The link's tracker may send it back, and a full shard would then have given its place away. |
+| A page says that another server may still count it | Exact, but those who suffer move all the time, and would be missing from the peak. |
+
+With those, `CLIENTS=40 PAGES=1 FPS=10` on three cores (one run) had played and stalled time, minutes, bad minutes and bytes within 0.5%. The peak was 42 for 41, probably by a slow goodbye on the narrow line.
+The clients' starts were 26 ms above the script's 294, and the page's 0.5 s above its first still. The page lacked 5 of 96 s.
+
+### On a quiet machine
+
+`bench/report_accuracy.mjs` with 200 clients and three Chromiums passed three times of three, on 32 quiet cores and 34545ce3.
+
+| Figure | Clients | The three pages alone |
+| --- | --- | --- |
+| Most viewers | 201 or 202 for 200 | Exact |
+| Starts | Exact | Exact |
+| Start time | 182 ms for 180 | 0.4 s more than 264 to 444 ms |
+| Played | −0.1% | −3 to −5% |
+| Stalled | +0.4 to +1.0% | 28 s for 25 or 26 |
+| Minutes, bad minutes | Within 0.8% and 1.3% | Exact |
+| Bytes | 0.0% | |
+
+All together were within 1.2%, but for the start time, which the pages put 4.2 to 4.6% above.
+
+The pages' missing seconds were first blamed on the killed edge, and before that on their start. A log of one page's reports showed that just its goodbye was missing, and that had been booked under *computer*.
+The script makes its pages pose as televisions, and Chromium drops that as a page unloads. A page now keeps the device of its first report. The benchmark was not run again.
+
+The 0.4 s are, by reading, the script's: it takes the first frame that the video element gets, and the page keeps its curtain down until the picture moves.
+
+**Next.** Have the script time the curtain. The live count still has a page twice while its goodbye waits on a full line.

@@ -32,3 +32,14 @@ Seeds 777001 to 777240 at 34a37e05: **12 of 240 broke promise 3**. Eleven were r
 3. A browser cannot reach a native viewer behind a NAT, and in these events those viewers have much of the upload. The sweep's check of a draw counts them all the same.
 
 The first guess from the reports alone put 777024 down to symmetric NATs. It breaks without them too.
+
+## Later
+
+`mixcast-lab sweep --seed 310001 --count 200 --max-viewers 40` just before 379d28ae: **still 9 of 200 broke promise 3** (simulated). The changes for shards do not act without an edge, and none of these was mended.
+All nine have browsers, one quality of 4 to 8 Mbit/s, and 5 to 32 viewers. The causes are read from the draws and the first victims, and were not traced.
+
+| Seeds | Likely cause |
+| --- | --- |
+| 310076, 310126, 310195 | The victims have uplinks of 300 to 500 kbit/s, and never start. For browsers that is cause 1 |
+| 310071, 310152, 310182 | Cause 3: much of the upload is behind NATs that the browsers cannot pass |
+| 310043, 310095, 310109 | A few browsers must carry 4 to 8 Mbit/s over a few windows. The last two miss under 2 s |

@@ -77,9 +77,9 @@ CLI::App& add_sim(CLI::App& app, Arguments& arguments, SimOptions& options) {
       ->expected(1, kRuleNames.size())
       ->check(CLI::IsMember(std::vector<std::string>(kRuleNames.begin(), kRuleNames.end())))
       ->each(switch_off);
-  // Replaces the usual 5%. On the finals 10% took 3 ms more off the decode p99, for 4.4 points of overhead,
-  // so it is not used. Give it only to measure that again (simulated: journal/spares-curve.md,
-  // journal/surplus.md).
+  // On the finals 5% take about 13 ms off the decode p99, for 4.3 points of overhead, and bridging gains as
+  // much for nothing. So there are none. Give it only to measure that again (simulated: journal/bridging.md,
+  // journal/spares-curve.md).
   sim.add_option_function<double>(
          "--spares", [](double percent) { spare_share = percent / 100; },
          "The percentage of packets that the origin adds as spares while it is hedging")

@@ -69,6 +69,14 @@ function showCharts(parts, times) {
   }
 }
 
+/** @param {Part[]} sites */
+function showSites(sites) {
+  /** @param {Part} site */
+  const cellsOf = (site) => [site.name, count(site.peak_viewers), count(Math.round(site.viewer_s / 60)), volume(site.saved_bytes)].map((text) => element("td", text));
+  place("offices").hidden = sites.length === 0;
+  place("sites").replaceChildren(...sites.toSorted((a, b) => b.saved_bytes - a.saved_bytes).map((site) => element("tr", ...cellsOf(site))));
+}
+
 function render() {
   if (!report) return;
   /** @type {Part[]} */
@@ -76,6 +84,7 @@ function render() {
   // Of many, the charts have those that stalled most.
   const worst = parts.toSorted((a, b) => b.stalled_s - a.stalled_s).slice(0, COLORS.length);
   showTotals(report.all);
+  showSites(report.sites ?? []);
   place("parts").replaceChildren(...parts.map(rowOf));
   showCharts(parts.filter((part) => worst.includes(part)), report.time_s);
 }
@@ -92,7 +101,8 @@ async function refresh() {
   const hasEnded = answer?.event.state === "ended";
   document.body.dataset.state = !answer ? "offline" : hasEnded ? "ended" : "live";
   show({ heading: `report of event ${event || "?"}`, badge: !answer ? "No answer" : hasEnded ? "Ended" : "Going on" });
-  place("warnings").replaceChildren(...(answer ? [] : [element("li", "“mixcast broadcast” does not answer, or has no report of this event. This page keeps trying.")]));
+  const warning = answer ? "This server was away for the start or the end of the event, so these figures are incomplete. Open the report at its partner." : "“mixcast broadcast” does not answer, or has no report of this event. This page keeps trying.";
+  place("warnings").replaceChildren(...(answer?.complete ? [] : [element("li", warning)]));
   if (answer) {
     const link = /** @type {HTMLAnchorElement} */ (place("download"));
     URL.revokeObjectURL(link.href);

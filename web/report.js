@@ -23,6 +23,7 @@ const LONGEST_TICK_MS = 3000; // After a longer one the page has been frozen, an
 const FIRST_AFTER_MS = 1500; // The first picture has the line to itself.
 const PERIOD_MS = { least: 4000, most: 120_000 };
 const ANSWER_MS = 5000;
+const GOODBYE_MS = 20_000; // On a full line. Until then the server would count the page.
 const RETRY_MS = 500;
 const SHUN_MS = 30_000; // A site that has failed.
 const MOST_SILENCES = 3; // Of one site, in a row. The page's own line may be full.
@@ -111,9 +112,11 @@ export class Report {
   #link;
   #sites;
   #id = 1 + Math.floor(Math.random() * 2 ** 52);
+  #device = ""; // As at the first report. A browser that poses as another may stop doing so as the page unloads.
   #serial = 1; // It rises with each answer, and the counts then begin anew.
   #answered = noCounts();
   #hasToldStart = false;
+  #earlierMs = 0; // The time played and stalled in earlier events.
   #stalledUntilMs = 0; // The time played and stalled, as of the last answered report with a stall.
   /** @type {string | undefined} The one that was last asked, which may count the page though no answer has come. */
   #site;
@@ -143,6 +146,7 @@ export class Report {
     this.meter.note(now, sight);
     const state = sight.byHls ? "gone" : this.meter.state;
     const waitMs = state !== this.#toldState ? this.#periodMs / 4 : state === "gone" ? Infinity : this.#periodMs;
+    if (this.meter.state === "gone" && this.#toldState === "gone") this.#earlierMs = timeIn(this.#answered);
     if (now < this.#notBefore || now - this.#sentAt < waitMs) return;
     if (state === "gone") this.leave();
     else this.#send(state);
@@ -204,7 +208,7 @@ export class Report {
     const { rung = "", delayMs = 0, inMesh = false, meshed } = this.meter.sight ?? {};
     const rises = COUNTS.map((name) => `${name}=${Math.max(Math.floor(counts[name]) - Math.floor(this.#answered[name]), 0)}`).join("&");
     const ticket = encodeURIComponent(this.#link.options.get("ticket") ?? "");
-    const query = `id=${this.#id}&serial=${this.#serial}&state=${state}&device=${deviceKind()}&rung=${rung}&mesh=${Number(inMesh)}&links=${meshed?.browserLinks ?? 0}&rtp_links=${meshed?.rtpLinks ?? 0}&shard=${encodeURIComponent(meshed?.shard ?? "")}&delay_ms=${Math.max(Math.round(delayMs) || 0, 0)}&start_ms=${start}&${rises}&before_ms=${timeIn(this.#answered)}&clean_ms=${Math.max(timeIn(this.#answered) - this.#stalledUntilMs, 0)}&ticket=${ticket}`;
-    return fetch(`${site}${this.#link.id}/report?${query}`, { method: "POST", keepalive: state === "gone", signal: AbortSignal.timeout?.(ANSWER_MS) }).catch(() => null);
+    const query = `id=${this.#id}&serial=${this.#serial}&state=${state}&device=${(this.#device ||= deviceKind())}&rung=${rung}&mesh=${Number(inMesh)}&links=${meshed?.browserLinks ?? 0}&rtp_links=${meshed?.rtpLinks ?? 0}&shard=${encodeURIComponent(meshed?.shard ?? "")}&delay_ms=${Math.max(Math.round(delayMs) || 0, 0)}&start_ms=${start}&${rises}&before_ms=${timeIn(this.#answered) - this.#earlierMs}&clean_ms=${Math.max(timeIn(this.#answered) - this.#stalledUntilMs, 0)}&ticket=${ticket}`;
+    return fetch(`${site}${this.#link.id}/report?${query}`, { method: "POST", keepalive: state === "gone", signal: AbortSignal.timeout?.(state === "gone" ? GOODBYE_MS : ANSWER_MS) }).catch(() => null);
   }
 }

@@ -1,7 +1,9 @@
-// [FANS=20] [ONLY=regex] [KBPS=2000] [SHARDS=1] tests/product/run build bench/rivals/carried.mjs
+// tools/npm-install bench/rivals build/rivals # Once. The script below has no network.
+// [FANS=20] [ONLY=regex] [KBPS=2000] [SHARDS=1] [EDGE_KBPS=100000] tests/product/run build bench/rivals/carried.mjs
 //
 // One site's HLS plays in hls.js in real Chromiums: from its CDN alone, with mixcast-loader, and with p2p-media-loader.
 // Each playlist's players keep the same delay. Prints one JSON line for each, with all that the CDN and the servers sent.
+import { execFileSync } from "node:child_process";
 import { join } from "node:path";
 
 import { launchChromium } from "../../tests/product/browser.mjs";
@@ -12,7 +14,7 @@ import { buildSite, Fan, PLAYERS } from "../../tests/product/own_player.mjs";
 import { hasPacked, makeLadderClip, pack, startNginx } from "../../tests/product/packager.mjs";
 import { installRivals } from "./systems.mjs";
 
-const { FANS = 20, ONLY = "", KBPS = 2000, SHARDS = 1, SECONDS_WATCHED = 60, MIXCAST_BUILD } = process.env;
+const { FANS = 20, ONLY = "", KBPS = 2000, SHARDS = 1, EDGE_KBPS = 100_000, SECONDS_WATCHED = 60, MIXCAST_BUILD } = process.env;
 const MODULES = join(MIXCAST_BUILD, "rivals/node_modules");
 const LINKS = { roundTripMs: 80, loss: 0.002 };
 const DOWNLINK_KBPS = 20_000;
@@ -43,9 +45,16 @@ const SYSTEMS = { cdn: "cdn", mixcast: "hls.js", "p2p-media-loader": "rival" };
 /** @type {(show: Show, master: string, ip: string) => Promise<void>} A lone origin with room would feed so few viewers itself, so there is an edge. */
 async function carry(show, master, ip) {
   await show.broadcast("--carry", master, "--upload-kbps", 100_000, "--no-port-mapping");
-  const addresses = ["--listen", `${ip}:7800`, "--web", `${ip}:8080`];
-  show.mixcast("edge", show.link, "--credential", await credentialFor(show, "one"), "--upload-kbps", 100_000, "--shards", SHARDS, ...addresses);
+  const addresses = ["--listen", `${ip}:7800`, "--web", `${ip}:8080`, "--metrics", "127.0.0.1:9100"];
+  show.mixcast("edge", show.link, "--credential", await credentialFor(show, "one"), "--upload-kbps", EDGE_KBPS, "--shards", SHARDS, ...addresses);
   show.page = `http://${ip}:8080/${new URL(show.page).hash}`;
+}
+
+/** @type {(server: {enter: string[]}) => {udp: number, streams: number, lanes: number}} */
+function edgeCounts({ enter }) {
+  const text = execFileSync("env", [...enter, "curl", "-s", "--noproxy", "*", "http://127.0.0.1:9100/metrics"]).toString();
+  const [udp, streams, lanes] = ["sent_bytes_total", "http_stream_bytes_total", "lanes"].map((name) => Number(text.match(new RegExp(`^mixcast_edge_${name}(?:{.*})? (.+)`, "m"))[1]));
+  return { udp, streams, lanes };
 }
 
 /** @type {(show: Show, system: string, playlist: {seconds: number, listed: number, delayS: number}) => Promise<object>} */
@@ -77,13 +86,14 @@ async function measure(show, system, { seconds, listed, delayS }) {
   const count = async () => {
     const looks = await Promise.all(fans.map((fan) => fan.look()));
     const sum = (name) => looks.reduce((total, look) => total + (look[name] ?? 0), 0);
-    return { at: Date.now(), sent: server.sentBytes(), stalls: sum("stalls"), cdnBytes: sum("cdnBytes"), meshBytes: sum("meshBytes") };
+    return { at: Date.now(), sent: server.sentBytes(), stalls: sum("stalls"), cdnBytes: sum("cdnBytes"), meshBytes: sum("meshBytes"), ...(system === "mixcast" && edgeCounts(server)) };
   };
   const before = await count();
   await sleep(SECONDS_WATCHED * 1000);
   const after = await count();
   const kbps = (name) => Math.round((8 * (after[name] - before[name])) / (after.at - before.at) / fans.length);
-  return { server_kbps_per_viewer: kbps("sent"), stalls: after.stalls - before.stalls, ...(system === "mixcast" && { from_cdn_kbps: kbps("cdnBytes"), from_mesh_kbps: kbps("meshBytes") }) };
+  const account = { from_cdn_kbps: kbps("cdnBytes"), from_mesh_kbps: kbps("meshBytes"), edge_udp_kbps: kbps("udp"), edge_http_kbps: kbps("streams"), edge_lanes: [before.lanes, after.lanes] };
+  return { server_kbps_per_viewer: kbps("sent"), stalls: after.stalls - before.stalls, ...(system === "mixcast" && account) };
 }
 
 for (const [name, playlist] of Object.entries(PLAYLISTS)) {

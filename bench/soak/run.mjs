@@ -2,22 +2,21 @@
 //
 // An origin, its standby, etcd and two edges carry a small ladder with rewind. Native and browser-class viewers come and go,
 // and half of them crash. Every five minutes there is a handover, and the second edge is stopped or killed, and started again.
-// The other servers and one viewer run throughout, and their memory and descriptors go to SAMPLES, which verdict.mjs judges.
+// The other servers, a native viewer and a Chromium run throughout, and their memory and descriptors go to SAMPLES, which verdict.mjs judges.
 import { appendFileSync, cpSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 
 import { startEdge } from "../../tests/product/edges.mjs";
-import { MIXCAST, Show, sleep } from "../../tests/product/harness.mjs";
-import { isolate } from "../../tests/product/internet.mjs";
-import { makeLadder } from "../../tests/product/ladder.mjs";
+import { MIXCAST, Show, sleep, until } from "../../tests/product/harness.mjs";
+import { makeLadder, numberOf } from "../../tests/product/ladder.mjs";
 import { Pair, succeeds } from "../../tests/product/pair.mjs";
 import { COPY, recordPast, RUNGS } from "../../tests/product/rewind.mjs";
 import { megabytesOf, statusOf } from "../figures.mjs";
 import { rewindAtOnce } from "../rewinders.mjs";
+import { openTab } from "./tab.mjs";
 
 const { MINUTES = 120, REWIND_EVERY_S = 70, SAMPLES } = process.env;
 const PAST_S = 3 * 3600; // More than the caches of slices hold, so that they fill in the first quarter.
-isolate();
 
 const began = Date.now();
 const minute = () => (Date.now() - began) / 60_000;
@@ -26,6 +25,20 @@ const note = (entry) => appendFileSync(SAMPLES, `${JSON.stringify({ minute: minu
 function sample(name, pid) {
   note({ name, megabytes: megabytesOf(pid), descriptors: readdirSync(`/proc/${pid}/fd`).length, threads: statusOf(pid, "Threads") });
   for (const child of readFileSync(`/proc/${pid}/task/${pid}/children`, "utf8").match(/\d+/g) ?? []) sample(`${name}'s child`, child);
+}
+
+// The tab's process, and its scripts' heaps, each just after a collection of garbage.
+async function sampleTab(page) {
+  const { pid, heapBytes } = await page.measure();
+  sample("tab", pid);
+  note({ name: "tab's heap", megabytes: heapBytes / 2 ** 20, descriptors: 0, threads: 0 });
+}
+
+async function seePictures(page) {
+  const shown = () => page.evaluate(`(${numberOf})(document.querySelector(".screen :is(canvas, video)"))`);
+  const before = await shown();
+  await until("the tab shows a new picture", async () => (await shown()) !== before);
+  return page.evaluate("document.body.dataset.state");
 }
 
 // A step that fails is written down, and the soak goes on.
@@ -46,10 +59,9 @@ function edgeAt(show, name) {
 }
 
 async function openEvent(show) {
-  await succeeds(show.run("ip", "link set lo up".split(" ")));
   await succeeds(show.run("openssl", "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=edge -keyout key.pem -out chain.pem".split(" ")));
   const pair = new Pair(show);
-  pair.startEtcd("--auto-compaction-retention", "10m");
+  pair.startEtcd("--auto-compaction-retention", "10m", "--snapshot-count", 2000);
   await makeLadder(show, { seconds: 64, rungs: RUNGS });
   await recordPast(Object.assign(show, { data: "data0" }), `-stream_loop -1 -i ladder.ts -t ${PAST_S} ${COPY}`, PAST_S);
   cpSync(join(show.folder, "data0"), join(show.folder, "data1"), { recursive: true });
@@ -57,7 +69,7 @@ async function openEvent(show) {
   show.ffmpeg(`-re -stream_loop -1 -i ladder.ts ${pair.hosts.map((host) => `${COPY} udp://${host}:5000?pkt_size=1316`).join(" ")}`);
   const edges = [edgeAt(show, "lasting"), edgeAt(show, "restarted")];
   for (const edge of edges) await edge.start();
-  return { pair, edges, viewer: await show.watch("--no-port-mapping") };
+  return { pair, edges, viewer: await show.watch("--no-port-mapping"), page: await openTab(show, show.page) };
 }
 
 async function visitNatively(show, home, crashes) {
@@ -85,13 +97,15 @@ async function askAround(show, { pair, edges, viewer }) {
 await Show.of(async (show) => {
   writeFileSync(SAMPLES, "");
   const event = await openEvent(show);
-  const { pair, edges, viewer } = event;
+  const { pair, edges, viewer, page } = event;
   const lasting = { "origin 0": pair.servers[0], "origin 1": pair.servers[1], etcd: pair.etcd, edge: edges[0].program, viewer };
   // Each visitor has an address that was never seen before, so that tables by address have to forget too.
   let visitors = 0;
   const newHome = () => `127.1.${Math.floor(++visitors / 250) % 256}.${1 + (visitors % 250)}`;
   await Promise.all([
     every(10, "sample", async () => Object.entries(lasting).forEach(([name, { child }]) => sample(name, child.pid))),
+    every(60, "sample of the tab", () => sampleTab(page)),
+    every(30, "pictures", () => seePictures(page)),
     every(20, "native visit", (round) => visitNatively(show, newHome(), round % 2)),
     every(30, "browsers' visit", (round) => visitAsBrowsers(show, edges, Array.from({ length: 12 }, newHome), round % 2)),
     every(30, "status and HLS", () => askAround(show, event)),

@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each: how it showed, its cause, the fix, its test, who found it, and what the fix cost. [Open bugs and limits](../../docs/open-bugs.md) has those that are open.
+One file for each: how it showed, its cause, the fix, its test, who found it, and what the fix cost. [Open bugs](../../docs/open-bugs.md) has those that are open.
 
 - [After a day in one term, a pair could not be restarted, or its export failed for good](a-day-in-one-term.md)
 - [A reserved sample rate gave the page's sound no time](aac-rate-gives-no-time.md)
@@ -119,6 +119,7 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [A partner's copy of damaged kept input passed for whole](kept-losses-that-went-unnamed.md)
 - [A second of kept input was left out between two servers' parts](kept-second-lost-between-two-servers.md)
 - [A show that was only kept had no number](kept-show-had-no-number.md)
+- [The lab's page put out old video after a freeze](lab-page-after-a-freeze.md)
 - [After a pause, the page could show an old keyframe for a moment](keyframe-flashed-after-a-pause.md)
 - [A keyframe was parted from its tables, and a pair lost a second of input](keyframe-parted-from-its-tables.md)
 - [At a constant rate, playback began without the tables](keyframe-without-tables.md)
@@ -221,6 +222,7 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [An event's middle passed for pruned](pruned-middle-exported-well.md)
 - [A successor published old frames again across a gap](published-again-across-a-gap.md)
 - [Published segments died with their only disk while the standby ran](published-from-one-disk.md)
+- [A `published` line named empty rungs](published-line-with-empty-rungs.md)
 - [One read error left a hole in the partner's archive](read-error-dropped-copies.md)
 - [A handover that was reported as refused took place seconds later](refused-handover-happens.md)
 - [`--event last` gave the rehearsal, if the show had only been kept](rehearsal-passed-for-a-kept-show.md)
@@ -281,6 +283,7 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [One neighbor's statuses silenced the origin](statuses-silence-origin.md)
 - [A step down was planned anew after it had cut the old rung](step-down-was-planned-twice.md)
 - [Rewind has segments that no server announced](stored-and-never-announced.md)
+- [Rewind tears a picture where a ladder reconnects](slot-between-keyframes.md)
 - [Story tests passed by luck](stories-passed-by-luck.md)
 - [At a restart a stranger could move the clock by a day](stranger-moves-clock.md)
 - [After a lone show in lower numbers, an export succeeded with half of the show before](stray-show-hid-a-hole.md)
@@ -557,6 +560,11 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [A stall of UDP near a keyframe costs a transcoded rung that interval (open)](udp-stall-still-costs-a-rung.md)
 - [Void tickets went on getting video at edges](void-tickets-kept-playing.md)
 - [`page_ladder_mesh` found an HTTP stream still open](ladder-mesh-test-found-a-stream.md)
+- [A page took its own held-up thread for a narrow line](held-up-thread-read-as-narrow.md)
 - [A UDP encoder between two others was dropped](udp-encoder-between-two-was-dropped.md)
 - [A crowd was kept out of a mesh that had room](crowd-kept-out-of-the-mesh.md)
 - [A partner exported video that came with a replaced key](partner-exported-a-replaced-keys-video.md)
+- [An absent server's report passed for whole](report-of-an-absent-server.md)
+- [The lab's ladder had no slices](lab-ladder-had-no-slices.md)
+- [The trackers saw a famine after a crowd had got in](famine-after-a-crowd.md)
+- [An origin cut its rate to a quarter of its line](cut-far-below-the-line.md)

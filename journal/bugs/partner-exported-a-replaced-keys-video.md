@@ -11,6 +11,7 @@ That is checked on each turn, not each second, since the copy of the spool begin
 
 **What failed.** The marker first came 0.95 s after the spool: for its first second, a server that had just started told no key version.
 
-**What is left.** The marker and the spool use two connections, and nothing orders them. In five runs the marker came 0 to 35 ms after the spool, and an export in that moment would not name the key.
+**The order.** The marker and the spool use two connections, and in five runs the marker came 0 to 35 ms after the spool. Now a partner that has just called gets no copies until it has been heard, and has stored every doubt.
+That hold ends after 1 s, since ours may be the only copy. The test compares the files' times of birth.
 
 **Test.** `product.replaced_key`: "is named by a partner that copies its input before etcd is back", and the story after it, in which the doubt is withdrawn.

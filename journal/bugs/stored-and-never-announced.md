@@ -11,6 +11,8 @@ That is exact, and it is the usual case for a large rest: a backlog means that t
 **The rest is a limit.** A partner that takes over goes on from its copies, and cannot know which had their lines: a line and the word of it are two writes, and a kill can come between any two.
 So each line comes at most once or at least once. Promise 5 demands rising numbers across servers, which leaves at most once. A few segments, or rarely a backlog, thus have no line. Nor does a rest of over 1,000.
 
+**A second look** found no way round that. By the contract's letter such a segment is served without its line. But its bytes are signed, on disk and the encoder's, and every alternative below repeats a number or drops video.
+
 **Test.** `product.unannounced`. With a ladder, the outside check found each announced version equal to rewind's in four runs.
 
 **Cost.** With partners and `--events`, one write to the page cache for each segment, and a read of the rest during that failover. Neither was measured. It adds 120 lines.
@@ -22,3 +24,6 @@ So each line comes at most once or at least once. Promise 5 demands rising numbe
 | At most 16 segments wait for their line | A slow disk or a silent partner would then hold up the storing. |
 | The successor numbers that rest again | A mistake would be harmless, since viewers drop repeats. It needs the stored media in the reserve, and changes every splice. Where its own input lacks those frames, the old ones would count as replaced though viewers may have played them. Untried. |
 | The primary's heartbeats name its last line | They are 50 ms apart, so most failovers would still repeat some numbers. |
+
+**Against the promises.** Promise 5 asks that the archive match every line, and not the reverse. Promise 1 asks that a played segment be the one published under its number: these are signed under theirs, on two disks, and no number has two contents.
+So what is missing is a line in a log, and no viewer gets wrong video. A checker that goes by the lines alone must allow for it, as [the guide](../../docs/rewind.md) says.

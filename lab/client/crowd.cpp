@@ -12,6 +12,7 @@
 #include "platform/net/loop.h"
 #include "platform/os/stop.h"
 #include "platform/os/trace_file.h"
+#include "viewer/player/progress.h"
 
 namespace mixcast::lab {
 namespace {
@@ -54,8 +55,7 @@ class Member {
     if (leaves) stop();
     client_.turn();
     while (auto event = client_.poll_event()) {
-      if (const auto* played = std::get_if<Played>(&*event); played && host_now() > played->latest)
-        event = Skipped{played->segment.id, played->segment.id};
+      event = unless_too_late(host_now(), std::move(*event));
       events_.set_ladder(client_.ladder());
       std::visit([&](const auto& kind) { write(kind); }, *event);
       tally_.note(host_now(), progress_, *event, client_.ladder());

@@ -145,7 +145,7 @@ Receipt Checkers::note_pushed(const Segment& segment) {
             fmt::format("a viewer played frame {} after {}", frames.front(), played_.back()));
   played_.insert(played_.end(), frames.begin(), frames.end());
   last_played_ = segment.id;
-  return held.body()->receipt(stand_in_crypto());
+  return held.body()->receipt();
 }
 
 void Checkers::note_stored(Host host, const Segment& segment) {

@@ -20,16 +20,19 @@ Sites::Sites(const Scenario& scenario, const std::vector<Host>& hosts) {
   for (const Host& host : hosts) {
     Desk& desk = desks_.emplace_back(Desk{.has_browser = host.client != Client::kNative});
     const ViewerClass& kind = scenario.audience.classes[host.viewer_class];
-    if (host.role != Role::kViewer || kind.lan.kind == LanKind::kNone) continue;
+    if ((host.role != Role::kViewer && !host.in_house) || kind.lan.kind == LanKind::kNone) continue;
     desk.site =
         host.shares_address_of ? desks_[*host.shares_address_of].site : static_cast<int>(sites_.size());
     if (!host.shares_address_of) {
       sites_.push_back({.spec = kind.lan,
                         .uplink{kind.lan.upload, kind.lan.queue},
                         .downlink{kind.lan.download, kind.lan.queue},
-                        .traffic{.viewer_class = kind.name, .opened = host.arrives, .copy = copy}});
+                        .traffic{.viewer_class = kind.name, .opened = Duration::max(), .copy = copy}});
     }
-    ++sites_[desk.site].traffic.viewers;
+    SiteTraffic& traffic = sites_[desk.site].traffic;
+    if (host.in_house) continue;
+    ++traffic.viewers;
+    traffic.opened = std::min(traffic.opened, host.arrives);
   }
 }
 
@@ -55,7 +58,9 @@ std::optional<Duration> Sites::carry_in(Duration now, HostId to, int ip_bytes) {
 std::vector<SiteTraffic> Sites::traffic() const {
   std::vector<SiteTraffic> all;
   all.reserve(sites_.size());
-  for (const Site& site : sites_) all.push_back(site.traffic);
+  for (const Site& site : sites_) {
+    if (site.traffic.viewers > 0) all.push_back(site.traffic);
+  }
   return all;
 }
 

@@ -77,6 +77,9 @@ Result<Commands> Commands::make(const Scenario& scenario, const Options& options
   if (std::ranges::any_of(scenario.audience.classes, is_altered_browser))
     return fail("hostile browsers, and those of another strategy, are only simulated");
   if (scenario.stuffers.sites > 0) return fail("stuffers are only simulated");
+  const auto has_edge = [](const ViewerClass& kind) { return kind.lan.edge_upload > Rate{}; };
+  if (std::ranges::any_of(scenario.audience.classes, has_edge))
+    return fail("in-house edges are only simulated");
   Commands commands;
   if (scenario.origin.tickets || scenario.edges.count > 0) {
     const auto key = read_key_file(venue.key);

@@ -85,7 +85,8 @@ void share_addresses(const Scenario& scenario, std::vector<Host>& hosts) {
     int viewers = 0;
   };
   std::vector<Filling> classes(scenario.audience.classes.size());
-  for (HostId id = first_viewer(scenario); id < std::ssize(hosts); ++id) {
+  for (HostId id = 0; id < std::ssize(hosts); ++id) {
+    if (id < first_viewer(scenario) && !hosts[id].in_house) continue;
     Filling& filling = classes[hosts[id].viewer_class];
     const ViewerClass& kind = scenario.audience.classes[hosts[id].viewer_class];
     if (filling.viewers++ % kind.per_address == 0) {
@@ -107,7 +108,16 @@ void place_edges(const Scenario& scenario, std::span<Host> edges) {
   const Rate uplink =
       scenario.edges.upload_per_viewer * (1.0 * scenario.audience.viewers / scenario.edges.count);
   std::vector<double> owed(shares.size());
+  for (int index = 0; const ViewerClass& kind : scenario.audience.classes) {
+    if (kind.lan.edge_upload > Rate{}) {
+      Host& edge = edges.back() = server(Role::kEdge, kind.lan.edge_upload);
+      std::tie(edge.viewer_class, edge.nat, edge.in_house) = std::tuple{index, kind.nat, true};
+      edges = edges.first(edges.size() - 1);
+    }
+    ++index;
+  }
   for (auto edge = edges.begin(); const Duration start : edge_starts(scenario)) {
+    if (edge == edges.end()) break;
     std::ranges::transform(owed, shares, owed.begin(), std::plus{});
     const auto region = std::ranges::max_element(owed);
     --*region;
@@ -127,13 +137,18 @@ std::vector<Duration> edge_starts(const Scenario& scenario) {
     for (int i = 0; event.action == Action::kEdgeAdd && i < event.count; ++i)
       starts.push_back(event.at + event.over * i / event.count);
   }
+  for (const ViewerClass& kind : scenario.audience.classes) {
+    if (kind.lan.edge_upload > Rate{}) starts.push_back(-kWarmUp);
+  }
   return starts;
 }
 
 std::vector<Host> draw_hosts(const Scenario& scenario) {
   std::vector<Host> hosts{server(Role::kOrigin, origin_uplink(scenario))};
   hosts.resize(first_viewer(scenario), server(Role::kTracker, origin_uplink(scenario) * 0.25));
-  if (scenario.edges.count > 0) place_edges(scenario, std::span{hosts}.subspan(1 + scenario.origin.trackers));
+  if (scenario.edges.count > 0)
+    place_edges(scenario,
+                std::span{hosts}.subspan(1 + scenario.origin.trackers, edge_starts(scenario).size()));
   for (int region = 0; scenario.edges.count > 0 && region < std::ssize(scenario.network.region_shares);
        ++region)
     (hosts[static_host(scenario, region)] = server(Role::kStaticHost, kStaticHostUplink)).region = region;

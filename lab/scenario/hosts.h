@@ -34,6 +34,7 @@ struct Host {
   Range<Duration> hiccup;
   Duration clock_skew{};
   NatKind nat = NatKind::kNone;
+  bool in_house = false;                    // An edge, in the LAN of its `viewer_class`.
   std::optional<HostId> shares_address_of;  // An earlier host.
   Client client = Client::kNative;
   Behavior behavior = Behavior::kHonest;
@@ -48,7 +49,7 @@ struct Host {
 // Every host that takes part before the scenario ends. A viewer runs only once: a joiner is a new host.
 std::vector<Host> draw_hosts(const Scenario& scenario);
 
-// When each edge starts.
+// When each edge starts. The in-house ones are the last.
 std::vector<Duration> edge_starts(const Scenario& scenario);
 // In an event with edges, each region has one, which serves the watch page.
 inline HostId static_host(const Scenario& scenario, std::size_t region) {

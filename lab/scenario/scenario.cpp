@@ -108,8 +108,10 @@ void read_lan(Section& section, ViewerClass& kind) {
   section.read("hairpin", kind.lan.hairpin);
   section.read("line_upload_kbps", kind.lan.upload, kKbps);
   section.read("line_download_kbps", kind.lan.download, kKbps);
+  section.read("edge_upload_kbps", kind.lan.edge_upload, kKbps);
   section.read("line_queue_ms", kind.lan.queue, kMilliseconds);
-  for (const char* key : {"hairpin", "line_upload_kbps", "line_download_kbps", "line_queue_ms"}) {
+  for (const char* key :
+       {"hairpin", "line_upload_kbps", "line_download_kbps", "line_queue_ms", "edge_upload_kbps"}) {
     if (kind.lan.kind == LanKind::kNone && section.has(key)) section.reject(key, "needs a lan");
   }
   if (kind.lan.kind != LanKind::kNone && kind.nat == NatKind::kNone) section.reject("lan", "needs a nat");
@@ -237,6 +239,8 @@ Result<Scenario> read_scenario(const toml::table& table) {
   read_network(top.table("network"), scenario.network);
   read_audience(top.table("audience"), scenario.audience);
   for (const ViewerClass& kind : scenario.audience.classes) {
+    if (kind.lan.edge_upload > Rate{} && scenario.edges.count == 0)
+      top.reject("audience.class.edge_upload_kbps", "needs edges.count");
     if (!kind.udp && (kind.client == Client::kNative || scenario.edges.count == 0))
       top.reject("audience.class.udp", "can be false only for a browser or a phone, in an event with edges");
   }

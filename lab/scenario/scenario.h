@@ -72,6 +72,7 @@ struct LanSpec {
   Rate upload = Rate::kbps(1e6);
   Rate download = Rate::kbps(1e6);
   Duration queue = 100ms;
+  Rate edge_upload;  // Of an in-house edge at the class's first address. Zero: there is none.
 };
 
 struct ViewerClass {

@@ -58,8 +58,15 @@ bool Victims::take(HostId host) {
 std::optional<HostId> Victims::choose(Duration now, const EventSpec& event, const RecentTraffic& traffic) {
   if (event.action == Action::kOriginRestart) return draw(server_random_, pool(Role::kOrigin));
   if (event.action == Action::kTrackerRestart) return draw(server_random_, pool(Role::kTracker));
-  if (concerns_edges(event.action))
-    return highest(pool(Role::kEdge), [&](HostId host) { return traffic.recently_sent(now, host); });
+  if (concerns_edges(event.action)) {
+    return highest(pool(Role::kEdge), [&](HostId id) {
+      const Host& host = hosts_[id];
+      const bool fits = event.pick.kind == Pick::kClass
+                            ? host.in_house && host.viewer_class == event.pick.index
+                            : !host.in_house;
+      return fits ? traffic.recently_sent(now, id) : -1;
+    });
+  }
   const std::vector<HostId>& viewers = pool(Role::kViewer);
   switch (event.pick.kind) {
     case Pick::kTopUploaders:

@@ -18,10 +18,8 @@ inline void list_hot_parts(const Viewer& viewer, HotMemory& hot) {
   const auto held = viewer.store().from(0);
   hot.add_all(held);
   if (!held.empty()) hot.add(*held.front().segment);
-  for (const Store::Entry& entry : held.last(std::min(held.size(), kSegmentsUnderWay))) {
+  for (const Store::Entry& entry : held.last(std::min(held.size(), kSegmentsUnderWay)))
     hot.add(*entry.segment);
-    if (entry.segment->body()) hot.add_all(entry.segment->body()->media());
-  }
 }
 
 }  // namespace mixcast::lab

@@ -6,9 +6,9 @@
 
 namespace mixcast::lab {
 
-// Measured on real servers: a relay takes 93% of a core for 708 Mbit/s to browsers, with all that it reads,
-// and a tracker 0.76 ms for a browser's join.
-inline constexpr Duration kServerSendTime = 11us;
+// Measured on real servers: a shard takes 4.3 to 5.6 us for each datagram to browsers, with all that it reads
+// (journal/edge-speed.md), and a tracker 0.76 ms for a browser's join.
+inline constexpr Duration kServerSendTime = 6us;
 inline constexpr Duration kServerHandshakeTime = 760us;
 
 // The real driver's loop on a host whose CPU takes a fixed time to send each datagram. A turn reads a batch,

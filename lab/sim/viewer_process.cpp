@@ -30,6 +30,7 @@ ViewerConfig config_of(const World& world, HostId host) {
     const auto first = random_for(world.scenario, "first tracker", host).below(config.trackers.size());
     std::swap(config.trackers.front(), config.trackers[first]);
   }
+  if (self.client == Client::kNative) config.lan_port = lan_port_of(host);
   config.rung.max_height = self.max_height;
   if (!self.uploads) config.max_upload = Rate{};
   if (self.behavior == Behavior::kRelay) config.relay_uplink = self.upload * 0.95;
@@ -84,7 +85,8 @@ class ViewerProcess final : public Process {
     judge_.observe(now.tally, now.at, stats);
     MIXCAST_TRACE("viewer.stats", {"delay_ms", stats.delay}, {"decode_age_ms", stats.decode_age},
                   {"kbps", stats.stream_rate}, {"neighbors", stats.neighbors},
-                  {"suppliers", suppliers(stats)});
+                  {"suppliers", suppliers(stats)}, {"played_bytes", std::exchange(played_bytes_, 0)},
+                  {"rung", rung_});
     for (const Address& convict : stats.convicts)
       judge_.observe_ban(now.tally, now.at, world_.network.addresses().inside(endpoint_of(convict)).host);
     next_stats_ = now.at + kStatsInterval;
@@ -159,6 +161,8 @@ class ViewerProcess final : public Process {
   void report(const Tick& now, const Played& played) {
     const Segment& segment = played.segment;
     if (now.local > played.latest) return observe(now, Skipped{segment.id, segment.id});
+    played_bytes_ += segment.size;
+    rung_ = played.rung;
     observe(now, Output{.segment = segment.id,
                         .size = segment.size,
                         .fingerprint = fingerprint_of(segment.media),
@@ -168,6 +172,8 @@ class ViewerProcess final : public Process {
   const World& world_;
   HostId host_;
   Seed seed_;
+  std::size_t played_bytes_ = 0;  // Since the last trace.
+  Rung rung_ = kWholeStream;
   bool resting_ = false;
   bool lacks_page_ = std::is_same_v<ViewerType, web::Page>;
   Duration restart_at_ = Duration::max();

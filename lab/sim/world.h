@@ -19,7 +19,10 @@ inline Address address_of(Endpoint endpoint) {
   if (endpoint.is_private) return Address::v4(kFirstPrivateIp + endpoint.host, endpoint.port);
   return Address::v4(kFirstIp + (static_cast<std::uint32_t>(endpoint.host) << 8), endpoint.port);
 }
+// Each host is taken to listen at a port of its own, so that a broadcast has one receiver.
+inline std::uint16_t lan_port_of(HostId host) { return static_cast<std::uint16_t>(host); }
 inline Endpoint endpoint_of(const Address& address) {
+  if (address.is_v4() && address.v4_ip() == UINT32_MAX) return {address.port, kListenPort, true};
   if (address.is_v4() && address.v4_ip() >> 24 == kFirstPrivateIp >> 24)
     return {static_cast<HostId>(address.v4_ip() - kFirstPrivateIp), address.port, true};
   const std::uint32_t offset = address.v4_ip() - kFirstIp;

@@ -111,8 +111,10 @@ class Muxer {
     const std::uint64_t pts = (frame.due - frame.queued).count() * 9 / 100;
     append_big_endian(
         out_, 0x21'0001'0001 | (pts >> 30 & 7) << 33 | (pts >> 15 & 0x7fff) << 17 | (pts & 0x7fff) << 1, 5);
-    if (frame.keyframe && height() != 0)
-      std::ranges::copy(keyframe_headers(height()), std::back_inserter(out_));
+    // Readers find a ladder's pictures by their slices.
+    if (height() != 0)
+      std::ranges::copy(frame.keyframe ? keyframe_headers(height()) : Bytes{0, 0, 0, 1, 0x41, 0x9a},
+                        std::back_inserter(out_));
   }
 
   [[nodiscard]] int height() const { return ladder_.empty() ? 0 : ladder_[program_].height; }

@@ -12,6 +12,7 @@
 #include "host/event_link.h"
 #include "origin/api/revocation_file.h"
 #include "origin/archive/key_file.h"
+#include "platform/net/route.h"
 #include "platform/os/stop.h"
 
 namespace mixcast {
@@ -36,6 +37,7 @@ struct EdgeFlags {
   std::string replica;
   double drain_seconds = 0;
   std::string public_host;
+  std::vector<std::string> serves;
   EdgeOptions options;
   EdgeConfig config{.shards = usable_cores()};
   std::vector<Stage> stages;
@@ -74,6 +76,21 @@ Result<> check_public_host(EdgeFlags& flags) {
   return {};
 }
 
+Result<> check_networks(EdgeFlags& flags) {
+  if (flags.serves.size() > tracking::kMaxServedNetworks)
+    return fail("--serves: give at most {} networks", tracking::kMaxServedNetworks);
+  for (const std::string& text : flags.serves) {
+    const auto network = Subnet::parse(text);
+    if (!network) return fail("--serves: {}", network.error());
+    if (!tracking::is_narrow_enough(*network))
+      return fail("--serves: {} is too wide. The widest are /16 for IPv4 and /32 for IPv6", text);
+    flags.config.serves.push_back(*network);
+    flags.config.in_house = true;
+  }
+  std::ranges::sort(flags.config.serves);
+  return {};
+}
+
 // Trackers give the secrets to a ticket, and know it by its subject.
 void warn_of_other_subject(const Stage& stage) {
   const ChannelId& channel = stage.feeder.channel;
@@ -100,6 +117,12 @@ Result<> add_stage(EdgeFlags& flags, std::size_t index) {
   if (flags.links.size() > 1) stage.name = to_hex(link.channel).substr(0, 8);
   if (!flags.names.empty()) stage.name = flags.names[index];
   if (!flags.weights.empty()) stage.weight = flags.weights[index];
+  if (flags.config.in_house && !flags.config.public_host) {
+    const Address& listen = flags.options.listen;
+    stage.config.public_host = listen.is_wildcard() ? source_toward(trackers->front()) : listen;
+    if (!stage.config.public_host)
+      return fail("--in-house: no route leads to the link's tracker. Give --public-host");
+  }
   stage.config.credential = *credential;
   stage.options.title = percent_decoded(link.title);
   past::guess_origins(stage.options.past, link.trackers);
@@ -245,6 +268,16 @@ Result<> withdraw_credential(const CredentialFlags& flags) {
   });
 }
 
+void add_in_house_flags(CLI::App& command, EdgeFlags& flags) {
+  command.add_flag("--in-house", flags.config.in_house,
+                   "Serve the viewers of this host's own network, and no others");
+  command
+      .add_option("--serves", flags.serves,
+                  "The same, with the network's public addresses; repeat it for each. By default this host's")
+      ->type_name("IP/BITS")
+      ->allow_extra_args(false);
+}
+
 }  // namespace
 
 void add_edge_command(CLI::App& app) {
@@ -258,6 +291,7 @@ void add_edge_command(CLI::App& app) {
       .add_option("--public-host", flags->public_host,
                   "Where viewers reach this host; by default where the trackers see it")
       ->type_name("HOST");
+  add_in_house_flags(command, *flags);
   command
       .add_option("--region", flags->config.region,
                   "Where it is, for the control room and the event's report")
@@ -280,6 +314,7 @@ void add_edge_command(CLI::App& app) {
     return check_counts(*flags)
         .and_then([&] { return check_site(flags->options); })
         .and_then([&] { return check_public_host(*flags); })
+        .and_then([&] { return check_networks(*flags); })
         .and_then([&] { return check_stages(*flags); });
   };
   const auto run = [flags](const Report& report) {

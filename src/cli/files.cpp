@@ -5,6 +5,8 @@
 #include "base/crypto/hex.h"
 #include "cli/command.h"
 #include "cli/settings.h"
+#include "media/latest_tables.h"
+#include "media/rung_label.h"
 #include "origin/archive/kept/files.h"
 #include "origin/archive/kept/input_log.h"
 #include "origin/archive/key_file.h"
@@ -100,15 +102,29 @@ Result<> print_takes(const Path& folder) {
   return print_line(table);
 }
 
+// What is meant for a player would show only gray pictures.
+StreamPlayer refusing_carried(const StreamPlayer& play) {
+  return [play](const SegmentVisitor& visit) {
+    LatestTables first;
+    return play([&](const Segment& segment) -> Result<> {
+      if (!first.tables().complete()) first.observe(segment.media);
+      if (!is_labelled_as(Rungs::kCarried, first.tables().videos())) return visit(segment);
+      return fail(
+          "this event was carried (--carry), so no player can play its archive; record at your packager. "
+          "Without --out and --site, stdout gets the carried form");
+    });
+  };
+}
+
 Result<> write_out(const StreamPlayer& play, const ArchiveFlags& flags) {
   if (flags.site.empty() && flags.out.empty() && flags.rung.empty()) return play(print_media);
   const auto names = read_rung_names(flags.data);
   if (!names) return fail("{}", names.error());
   const Remux::Order order{.rung = flags.rung, .namer = *names};
   const auto write = [](ByteView bytes) { return print(std::as_bytes(bytes)); };
-  return (!flags.site.empty() ? past::export_site(play, flags.site, order)
+  return (!flags.site.empty() ? past::export_site(refusing_carried(play), flags.site, order)
           : flags.out.empty() ? export_stream(play, write, order)
-                              : export_recording(play, flags.out, order))
+                              : export_recording(refusing_carried(play), flags.out, order))
       .and_then([&](const Omissions& missing) { return weigh("export", missing, flags); });
 }
 

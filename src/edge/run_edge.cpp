@@ -35,9 +35,9 @@ class EdgeHost {
     for (int i = 0; i < config_.shards; ++i) {
       auto socket = UdpSocket::bind(tracking::shard_at(options_.listen, i));
       if (!socket) return fail("--listen: {}", socket.error());
-      shards_.emplace_back(std::move(*socket),
-                           ShardConfig{channel_, wall_clock(), config_.shard_uplink(),
-                                       config_.viewers_per_shard, false, trackers_, CpuBudget::kChannelCost});
+      shards_.emplace_back(std::move(*socket), ShardConfig{channel_, wall_clock(), config_.shard_uplink(),
+                                                           config_.viewers_per_shard, false, trackers_,
+                                                           CpuBudget::kChannelCost, config_.in_house});
     }
     return {};
   }
@@ -47,6 +47,7 @@ class EdgeHost {
     auto site = RelaySite::open(channel_, trackers_, options_.server, options_.share);
     if (!site) return fail("--web: {}", site.error());
     site_.emplace(std::move(*site));
+    if (config_.in_house) site_->serve_only(config_.serves);
     site_->offer_past(options_.past);
     return {};
   }
@@ -104,13 +105,16 @@ class EdgeHost {
     constexpr Duration kLongestSilence = 4s;
     auto socket = UdpSocket::bind(feeder_port_);
     if (!socket) return fail("{}", socket.error());
-    const tracking::EdgeReport report{.first_shard = coordinator_->report().first_shard, .url = url()};
+    const tracking::EdgeReport report{.first_shard = coordinator_->report().first_shard,
+                                      .url = url(),
+                                      .serves = coordinator_->report().serves};
     // The totals stay, for an origin that has yet to hear them.
     const Totals totals = coordinator_->figures().experience.totals;
     RateMeter replay;
     coordinator_.reset();
     if (site_) site_->end_streams();
     registration_.set_report(report);
+    registration_.set_lans({});
     IdleFeeder feeder{registration_};
     Loop loop{*socket, feeder};
     for (const Instant began = host_now(); !feeder.finished() && standing_;) {
@@ -193,7 +197,9 @@ class EdgeHost {
     site_->set_route({.shards = plan.open_shards,
                       .edges = tracking::urls_of(registration_.neighbors()),
                       .base = plan.base,
-                      .unlisted = registration_.standing() != tracking::EdgeStanding::kListed});
+                      .unlisted = registration_.standing() != tracking::EdgeStanding::kListed,
+                      .in_house = plan.conditions.in_house});
+    if (!plan.conditions.serves.empty()) site_->serve_only(plan.conditions.serves);
     std::vector<Address> others;
     for (const tracking::EdgeContact& edge : registration_.neighbors()) others.push_back(edge.first_shard);
     site_->set_other_edges(others);
@@ -293,6 +299,7 @@ std::string_view explain(EdgeStanding standing) {
 
 Result<> run_edge(const EdgeOptions& options, const EdgeConfig& config, ViewerConfig feeder) {
   feeder.relay_uplink = config.feeder_uplink();
+  feeder.max_upload = config.most_lent();
   feeder.wants_seals = true;
   feeder.all_rungs = true;
   feeder.reports_elsewhere = true;

@@ -7,6 +7,7 @@
 #include "base/trace.h"
 #include "edge/edge_vitals.h"
 #include "platform/net/udp_socket.h"
+#include "platform/os/heap.h"
 #include "platform/os/stop.h"
 
 namespace mixcast {
@@ -14,6 +15,8 @@ namespace {
 
 // A page and its stream, for each of a shard's viewers.
 constexpr int kConnectionsPerViewer = 2;
+// Five times the streams that a core can serve. Each caller is owed a 503, which names other edges.
+constexpr int kWaitingPerShard = 12'000;
 
 // A port that is taken is a mistake in the settings, and not the failure of one stage.
 Result<> check_ports(std::span<const Stage> stages) {
@@ -32,11 +35,13 @@ Result<> open_server(std::span<Stage> stages) {
   int shards = 0;
   for (const Stage& stage : stages) shards += stage.config.shards;
   const int wanted = kConnectionsPerViewer * stages.front().config.viewers_per_shard * shards;
-  const auto server = SharedServer::start(
-      *web.listen, {.is_public = true,
-                    .certificate = web.certificate,
-                    .threads = shards,
-                    .max_connections = std::clamp(wanted, 512, std::max(getdtablesize() * 3 / 4, 512))});
+  const int connections = std::clamp(wanted, 512, std::max(getdtablesize() * 3 / 4, 512));
+  const int waiting = std::clamp(getdtablesize() * 7 / 8 - connections, 0, kWaitingPerShard * shards);
+  const auto server = SharedServer::start(*web.listen, {.is_public = true,
+                                                        .certificate = web.certificate,
+                                                        .threads = shards,
+                                                        .max_connections = connections,
+                                                        .max_waiting = waiting >= connections ? waiting : 0});
   if (!server) return fail("--web: {}", server.error());
   for (Stage& stage : stages) stage.options.server = *server;
   return {};
@@ -93,6 +98,7 @@ Vitals join_vitals(std::span<const Stage> stages, std::span<const Vitals> vitals
 
 Result<> run_stages(std::vector<Stage> stages, const std::function<void(Vitals)>& report) {
   claim_priority();
+  give_back_freed_memory();
   if (auto opened = check_ports(stages).and_then([&] { return open_server(stages); }); !opened) return opened;
   std::mutex mutex;
   std::vector<Vitals> vitals(stages.size(), {.ailment = "starting"});

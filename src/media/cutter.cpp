@@ -101,6 +101,7 @@ void Cutter::note_picture(const AccessUnit& picture) {
   Held& first = held_[picture.pes_packet() - held_.front().index];
   first.dts = first.dts.value_or(picture.dts);
   first.keyframe |= picture.keyframe;
+  if (picture.keyframe) first.pts = picture.pts;
   first.jumps |= picture.jumps;
 }
 
@@ -146,7 +147,10 @@ void Cutter::add_video(const Held& packet) {
   if (const int pid = TsPacket{packet.bytes}.pid();
       packet.dts && (!packet.keyframe || keyframe_pid_.value_or(pid) == pid)) {
     keyframe_pid_ = packet.keyframe ? std::optional{pid} : std::nullopt;
-    if (packet.keyframe) begin_keyframe();
+    // Other pictures may part the rungs' keyframes of one moment, which still has one place to start.
+    const bool has_start = pid != reader_.video_pid() && packet.pts == keyframe_pts_;
+    if (packet.keyframe && !has_start) begin_keyframe();
+    if (packet.keyframe) keyframe_pts_ = packet.pts;
   }
   limit_media_time(packet);
   release_tables();

@@ -55,6 +55,7 @@ class Cutter {
     std::array<std::uint8_t, kTsPacketBytes> bytes{};
     bool is_video = false;
     std::optional<std::int64_t> dts;  // If it begins the PES packet in which a picture begins.
+    std::int64_t pts = 0;             // Of a keyframe.
     bool keyframe = false;
     bool jumps = false;
   };
@@ -82,7 +83,8 @@ class Cutter {
   std::deque<Held> held_;
   Instant held_since_;
   std::optional<int> keyframe_pid_;  // Of the latest place to start, while only keyframes have followed.
-  bool flags_keyframes_ = false;     // The latest had random_access_indicator.
+  std::optional<std::int64_t> keyframe_pts_;  // Of the latest place to start.
+  bool flags_keyframes_ = false;              // The latest had random_access_indicator.
   Cut open_;
   std::optional<Instant> open_video_since_;
   std::optional<std::int64_t> open_dts_;

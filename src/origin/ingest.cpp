@@ -107,6 +107,10 @@ bool Ingest::writer_owes_input() {
   return !writer_was_idle_;
 }
 
+bool Ingest::writer_hangs() const {
+  return last_read_ < host_now() - kWaking && writer_has_unread_input(fd_) && unread_bytes(fd_) == 0;
+}
+
 bool Ingest::has_backlog() const {
   return !ended_ && (writer_is_paused() || backlog_is_announced(fd_) || unread_bytes(fd_) >= kBacklogBytes);
 }
@@ -118,7 +122,7 @@ bool Ingest::is_behind(Instant now) const {
 
 void Ingest::close(Instant now) {
   // A file loses nothing. And what mixcast-ingest has written a moment ago may be from after the End.
-  if (has_backlog())
+  if (has_backlog() || (!ended_ && writer_hangs()))
     leave_backlog(lseek(fd_, 0, SEEK_CUR) < 0 &&
                   unread_bytes(fd_) >= (is_logged_ ? buffer_.size() : kBacklogBytes));
   finish(now);
@@ -177,14 +181,17 @@ bool Ingest::has_patience(Instant now, bool waits_for_room) {
 }
 
 void Ingest::leave_backlog(bool is_certain) {
-  const bool stays_in_log = is_logged_ && !read_since_end_;
+  const bool hangs = writer_hangs();
+  const bool stays_in_log = is_logged_ && !read_since_end_ && !hangs;
   if (!std::exchange(has_left_backlog_, true))
     warnings_.emplace_back(stays_in_log && !writer_is_paused() ? kLeftInLog : kUnread);
-  if (is_certain && !stays_in_log && !std::exchange(lacks_backlog_, true)) note_loss(kNever);
+  if ((is_certain || hangs) && !stays_in_log && !std::exchange(lacks_backlog_, true)) note_loss(kNever);
 }
 
+// After an End, the present would be the next event's.
 void Ingest::note_loss(Instant at) {
-  if (on_loss_ && last_born_ != kLongAgo) on_loss_(std::min(last_born_, at));
+  const Instant without_cut = read_since_end_ ? began_ : host_now();
+  if (on_loss_) on_loss_(std::min(last_born_ != kLongAgo ? last_born_ : without_cut, at));
 }
 
 void Ingest::finish(Instant now) {

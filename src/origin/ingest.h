@@ -29,7 +29,7 @@ class Ingest {
   void keep_early_sound(std::function<void(const Cut&)> keep) { on_early_sound_ = std::move(keep); }
   // It hears when an encoder comes or goes, after the cuts that precede that and before those that follow.
   void keep_marks(std::function<void(const ConnectionMark&)> keep) { on_mark_ = std::move(keep); }
-  // It hears that input has arrived and is lost, with the birth of the last cut before that.
+  // It hears that input has arrived and is lost, with the birth of the last cut before that, if any.
   void keep_losses(std::function<void(Instant)> keep) { on_loss_ = std::move(keep); }
   // After every sleep, with whether interest() was ready. It fails, and ends, on input that is not MPEG-TS
   // or cannot be read.
@@ -75,6 +75,8 @@ class Ingest {
   [[nodiscard]] bool writer_is_paused() const { return writer_is_paused_ && writer_is_paused_(); }
   // For an End or a stop: whether the writer has yet to pass on what had arrived by then.
   bool writer_owes_input();
+  // Input waits for it, and yet it has long written nothing.
+  [[nodiscard]] bool writer_hangs() const;
   [[nodiscard]] bool has_backlog() const;
   // Whether anything waits to be read, or was still coming at full speed a moment ago.
   [[nodiscard]] bool is_behind(Instant now) const;
@@ -102,6 +104,7 @@ class Ingest {
   std::function<void(const ConnectionMark&)> on_mark_;
   std::function<void(Instant)> on_loss_;
   std::function<bool()> writer_is_paused_;
+  const Instant began_ = host_now();
   Instant last_awake_;
   Instant awake_by_ = kLongAgo;
   Bytes buffer_;

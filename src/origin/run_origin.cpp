@@ -11,6 +11,7 @@
 #include "origin/origin_port.h"
 #include "origin/recorder.h"
 #include "platform/net/loop.h"
+#include "platform/os/heap.h"
 #include "platform/os/stop.h"
 
 namespace mixcast {
@@ -203,7 +204,7 @@ class OriginHost {
     loop_.transmit();
   }
 
-  // Not only once a second: a partner that has just been heard is about to copy our input.
+  // A partner that has just come gets no input before it has named its key, and stored our doubts.
   void share_doubts_of_keys(Instant now) {
     standby::Member& member = partnership_->member();
     const auto* partner =
@@ -213,6 +214,10 @@ class OriginHost {
       exchange_standby_status(now);
     }
     for (const Note& note : options_.take_notes()) member.copier().note_term(note);
+    const bool holds_back = member.find(now, [](const standby::State&) { return true; }) == nullptr ||
+                            member.copier().owes_doubt();
+    member.copier().hold_back(holds_back);
+    driver_->spares().copier().hold_back(holds_back);
   }
 
   // Each line must be out before its segment's first push.
@@ -395,11 +400,12 @@ class OriginHost {
 
 Result<> run_origin(const OriginOptions& options, OriginConfig config) {
   claim_priority();
+  give_back_freed_memory();
   Disk disk;
   const KeyMark witness{options.key_file, config.event.key.channel};
   if (!witness.was_read()) return witness.was_read();
   const bool is_no_copy = is_original(options.data);
-  adopt_input_log(options.data);
+  if (auto adopted = adopt_input_log(options.data, options.retention); !adopted) return adopted;
   if (!is_no_copy) Announcements::forget(options.data);
   auto archive = Archive::open(options.data, disk, options.retention, witness.found().number);
   if (!archive) return fail("{}", archive.error());

@@ -140,6 +140,8 @@ Result<> run_viewer(const ViewerOptions& options, ViewerConfig config) {
     if (!opened) return fail("--commands: {}", opened.error());
     commands.emplace(std::move(*opened));
   }
+  if (options.listen.is_wildcard() && socket->allow_broadcasts())
+    config.lan_port = socket->local_address().port;
   config.startup = startup_time();
   if (options.on_verified)
     config.on_verified = [&](Instant, const HeldSegment& segment) { options.on_verified(segment); };

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/crypto/gcm_library.h"
+
 namespace mixcast {
 namespace {
 
@@ -11,7 +13,7 @@ Bytes random_bytes(Random& random, std::size_t size) {
   return bytes;
 }
 
-TEST(Gcm, ABoxIsTheSameWhateverThePartsAndTheOrderOfKeys) {
+TEST(Gcm, ABoxIsTheSameWhateverTheLibraryThePartsAndTheOrderOfKeys) {
   Random random{1};
   const std::array keys{Bytes(16), Bytes(32), random_bytes(random, 16), random_bytes(random, 32)};
   for (int round = 0; round < 2000; ++round) {
@@ -24,15 +26,20 @@ TEST(Gcm, ABoxIsTheSameWhateverThePartsAndTheOrderOfKeys) {
       parts.push_back(rest.first(1 + random.below(rest.size())));
     Bytes box(text.size() + sizeof(Tag));
     Bytes other = box;
-    gcm::seal(key, nonce, associated, parts, box);
-    gcm::seal(key, nonce, associated, std::array{ByteView{text}}, other);
-    ASSERT_EQ(box, other);
+    gcm::openssl().seal(key, nonce, associated, std::array{ByteView{text}}, box);
+    for (const gcm::Library* library : {&gcm::openssl(), gcm::wide()}) {
+      if (library == nullptr) continue;
+      library->seal(key, nonce, associated, parts, other);
+      ASSERT_EQ(box, other);
+      library->seal(key, nonce, associated, std::array{ByteView{text}}, other);
+      ASSERT_EQ(box, other);
 
-    other[random.below(other.size())] ^= 1;
-    Bytes opened(text.size());
-    ASSERT_FALSE(gcm::open(key, nonce, associated, other, opened));
-    ASSERT_TRUE(gcm::open(key, nonce, associated, box, opened));
-    ASSERT_EQ(opened, text);
+      other[random.below(other.size())] ^= 1;
+      Bytes opened(text.size());
+      ASSERT_FALSE(library->open(key, nonce, associated, other, opened));
+      ASSERT_TRUE(library->open(key, nonce, associated, box, opened));
+      ASSERT_EQ(opened, text);
+    }
   }
 }
 

@@ -13,9 +13,9 @@ endforeach()
 # The slots of a pool that a real-time test takes: about twice the cores that it uses on average. The first match counts.
 function(cores_of name result)
   set(cores 0)
-  if(name MATCHES "^lab.ProcessMode.ASmallMesh|^product.(strangers|watch_page|page_ladder_faults|page_menus|ladder_inputs|carry)$")
-    set(cores 3)  # A shaped mesh; seven attackers beside an event; several browsers; six events at once.
-  elseif(name IN_LIST browser_scripts OR name MATCHES "^(lab.(ProcessMode|Machines)|system.*SharedUplink)"
+  if(name MATCHES "^lab.ProcessMode.ASmallMesh|^system.*SharedUplink|^product.(strangers|watch_page|page_ladder_faults|page_menus|ladder_inputs|carry)$")
+    set(cores 3)  # A shaped mesh or line; seven attackers beside an event; several browsers; six events at once.
+  elseif(name IN_LIST browser_scripts OR name MATCHES "^lab.(ProcessMode|Machines)"
          OR name MATCHES "^product.(audience_figures|demo|relay|safety_net|transcoder|last_pictures|api_standby|two_server_encoder)$")
     set(cores 2)
   elseif(name MATCHES "^(product|system)\\.")
@@ -31,8 +31,7 @@ endfunction()
 set(longest_stories
   Overload.IsShedAndAll Overload.JoinersGetTheirTurn Alarmists.DoNotTurnMixingOff/200 Strain.HostsThatAreShortOfCpu
   Stalls.TheTopOfEveryLane Stalls.AHiccupEverywhere Stalls.ViewersComeBackFromPauses Pests.FalseDeadlines Gang.ThatCameFirst
-  Succession.NoSegmentIsLostWhenEveryRootLeaves Succession.NoSegmentIsLostWhenEveryRootCrashes Small/Stuffing
-  KnownIssue.AFullEdge)
+  Succession.NoSegmentIsLostWhenEveryRootLeaves Succession.NoSegmentIsLostWhenEveryRootCrashes Small/Stuffing)
 list(JOIN longest_stories | longest_stories)
 
 # Each takes over 100 s.
@@ -53,6 +52,9 @@ foreach(test IN LISTS tests)
   if(cores)
     set(labels realtime)
     set_tests_properties("${test}" PROPERTIES PROCESSORS ${cores} RESOURCE_GROUPS pools:${cores})
+  else()
+    # Only against a hang: beside the compilers, a test can take ten times as long as alone.
+    set_tests_properties("${test}" PROPERTIES TIMEOUT 2400)
   endif()
 
   # CI keeps folders in memory. These meet a real fsync.
@@ -66,10 +68,15 @@ foreach(test IN LISTS tests)
   elseif(name MATCHES "^product\\." OR cores GREATER 1)
     math(EXPR cost "100 * ${cores}")
     set_tests_properties("${test}" PROPERTIES COST ${cost})
-  elseif(name MATCHES "${longest_stories}|^stories.shuffle")
-    set_tests_properties("${test}" PROPERTIES COST 30 TIMEOUT 1200)  # They share cores with the compilers.
+  elseif(name MATCHES "${longest_stories}|^stories.shuffle|FullEdge.LetsNoViewerSkip")
+    set_tests_properties("${test}" PROPERTIES COST 30)
   elseif(name MATCHES "^stories\\.|^standby.Failover")
     set_tests_properties("${test}" PROPERTIES COST 10)
+  endif()
+
+  # These allow no lost picture, and no hole of 20 ms in the audio. A shared host takes cores from a machine that is busy.
+  if(name MATCHES "^product.(page_ladder_.*|page_menus)$")
+    set_tests_properties("${test}" PROPERTIES RUN_SERIAL TRUE COST 2000)
   endif()
 
   # Of the random failovers, the first two batches in twelve stay.

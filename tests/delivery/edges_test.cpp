@@ -40,6 +40,34 @@ TEST(Edges, AJoinerWaits300MsForASilentOneAndNotAtAllForAFullOne) {
   EXPECT_TRUE(world.is_smooth());
 }
 
+TEST(Edges, APageLeavesAnEdgeInsideWhileThatIsDownAndReturnsToIt) {
+  World world{3};
+  world.run_for(3s);
+  for (const State state : {State::kUp, State::kSilent, State::kUp}) {
+    world.edges[2].state = state;
+    world.supply().prefer_edge(world.now, 2);
+    world.run_for(20s);
+
+    EXPECT_EQ(world.supply().edges().current()->edge == 2, state == State::kUp);
+  }
+  EXPECT_EQ(world.open_streams(), 1);
+  EXPECT_TRUE(world.is_smooth());
+}
+
+TEST(Edges, OneInsideThatHasNoVideoOrNeverAnswersCostsNoPicture) {
+  for (const FakeEdge& inside : {FakeEdge{.has_video = false}, FakeEdge{.state = State::kSilent}}) {
+    World world{2};
+    world.edges[1] = inside;
+    world.run_for(3s);
+    world.supply().prefer_edge(world.now, 1);
+    world.run_for(60s);
+
+    EXPECT_TRUE(world.is_smooth());
+    EXPECT_EQ(std::ranges::count(world.requests, 0, &World::Request::edge), 1);
+    EXPECT_LT(world.requests.size(), 16);
+  }
+}
+
 TEST(Edges, OneThatFallsSilentOrDiesCostsNoPicture) {
   for (const State fate : {State::kSilent, State::kDown}) {
     World world{2};

@@ -71,6 +71,23 @@ TEST(Rungs, ADownlinkThatStopsForAMomentIsNotTakenForNarrow) {
   EXPECT_TRUE(world.is_smooth());
 }
 
+TEST(Rungs, AThreadThatIsHeldUpAgainAndAgainIsNotTakenForANarrowDownlink) {
+  World world{1};
+  world.ladder = ladder();
+  world.run_for(30s);
+  world.downlink = Rate::kbps(100'000);  // One step brings all that has waited.
+  world.one_way = 340ms;                 // Each frame waits for the thread's next turn.
+  for (int turn = 0; turn < 10; ++turn) {
+    world.freeze_for(295ms);
+    world.run_for(5ms);
+    EXPECT_FALSE(world.supply().bandwidth(world.now)) << turn;
+  }
+  world.one_way = 40ms;
+  world.run_for(6s);
+
+  EXPECT_THAT(world.rungs(), ElementsAre(kLarge));
+}
+
 TEST(Rungs, ThePlayersSizeTheMenuAndAHiddenTabEachSetIt) {
   World world{1};
   world.ladder = ladder();

@@ -4,7 +4,6 @@ namespace mixcast::delivery {
 namespace {
 
 constexpr Duration kStep = 5ms;
-constexpr Duration kOneWay = 40ms;
 constexpr Duration kToEdge = 100ms;  // A segment's age there.
 
 Instant birth_of(SegmentId id) { return Instant{id * kFrame}; }
@@ -106,7 +105,7 @@ void World::step_stream(RequestId request) {
   if (!stream.next) answer(request, stream);
   if (!streams_.contains(request)) return;
   if (now >= stream.next_clock) {
-    stream.queue.push_back({.clock = now - kOneWay});
+    stream.queue.push_back({.clock = now - one_way});
     stream.next_clock = now + 250ms;
   }
   for (SegmentId& id = *stream.next; id <= newest_at(now - kToEdge); ++id) {
@@ -120,7 +119,8 @@ void World::step_stream(RequestId request) {
 
 void World::answer(RequestId request, Open& stream) {
   const Request& asked = stream.request;
-  const Duration age = std::stoi(asked.option("age_ms").value_or("0")) * 1ms;
+  const Duration age =
+      edges[asked.edge].starts_at_newest ? 0ms : std::stoi(asked.option("age_ms").value_or("0")) * 1ms;
   const SegmentId keyframe =
       std::min(newest_at(now - age) / kGop + 1, newest_at(now - kToEdge) / kGop) * kGop;
   const auto first = asked.option("from") ? asked.option("from") : asked.option("switch");
@@ -158,9 +158,15 @@ void World::step_viewer() {
   if (!viewer.delay) return;
   if (viewer.delay < viewer.final_delay) *viewer.delay += kStep * 8 / 108;
   viewer.status.state = MeshStatus::State::kLive;
-  viewer.status.heard = now;
+  if (!viewer.is_silent) viewer.status.heard = now;
   viewer.status.connected = viewer.status.has_neighbors = true;
-  const SegmentId due = newest_at(now - *viewer.delay);
+  const SegmentId held = viewer.lacks.value_or(newest_at(now - kToEdge) + 1) - 1;
+  const SegmentId due = std::min(newest_at(now - *viewer.delay), held);
+  if (viewer.tells_stock) {
+    const SegmentId keyframe = held - held % kGop;
+    viewer.status.in_hand = birth_of(held) + *viewer.delay - now;
+    viewer.status.needs = birth_of(keyframe) + *viewer.delay - now > kOpening / 2 ? keyframe : held + 1;
+  }
   for (SegmentId id = viewers_last_ ? *viewers_last_ + 1 : due - due % kGop; id <= due; ++id) {
     Clip clip = clip_of(id, viewer.rung);
     clip.born = birth_of(id);

@@ -20,6 +20,7 @@ struct FakeEdge {
   Duration answer_time = 80ms;
   Duration fixed_delay{};
   bool has_video = true;
+  bool starts_at_newest = false;  // Keyframe, as if they were rare.
   SegmentId lacks = 0;
 };
 
@@ -29,6 +30,9 @@ struct FakeViewer {
   Duration final_delay{};
   Rung rung = kWholeStream;
   MeshStatus status;
+  std::optional<SegmentId> lacks;  // It has nothing from this on.
+  bool is_silent = false;          // It hears nobody, and plays on.
+  bool tells_stock = false;
 };
 
 // A Supply on virtual time, between made-up edges, a made-up viewer and a player that only takes notes.
@@ -71,6 +75,7 @@ class World final : private Driver {
   FakeViewer viewer;
   Offers ladder;
   Rate downlink = Rate::kbps(10'000);
+  Duration one_way = 40ms;  // A clock frame's age when it is read.
   std::vector<Request> requests;
   std::vector<Shown> shown;
   int breaks = 0;

@@ -55,17 +55,20 @@ class Rush : public ::testing::Test {
   }
 
   testing::Scratch scratch_;
-  Server server_ = *Server::start(
-      Address::loopback(0), [](const Request&) { return Response{.status = 503}; },
-      {.is_public = true, .certificate = *lab::make_certificate(scratch_ / ""), .max_connections = 4000});
+  Server server_ =
+      *Server::start(Address::loopback(0), [](const Request&) { return Response{.status = 503}; },
+                     {.is_public = true,
+                      .certificate = *lab::make_certificate(scratch_ / ""),
+                      .max_connections = 1000,
+                      .max_waiting = 3000});
 };
 
 TEST_F(Rush, TheLastOfManyCallersGetsItsAnswer) {
-  EXPECT_EQ(ask(call_at_once(800, 1).back()), "HTTP/1.1 503 X25519");
+  EXPECT_EQ(ask(call_at_once(2500, 1).back()), "HTTP/1.1 503 X25519");
 }
 
 TEST_F(Rush, ASiteThatFillsTheLobbyKeepsNoOtherOut) {
-  EXPECT_EQ(ask(call_at_once(2100, 2).back()), "HTTP/1.1 503 X25519");
+  EXPECT_EQ(ask(call_at_once(3100, 2).back()), "HTTP/1.1 503 X25519");
 }
 
 TEST_F(Rush, AClientCannotChooseACostlyCurve) {

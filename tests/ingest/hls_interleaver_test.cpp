@@ -7,6 +7,7 @@ namespace mixcast::ingest::hls {
 namespace {
 
 constexpr int kPicturesOfASegment = 20;
+const Lineup kLineup{.tracks = {{.program = 1, .rung_name = "high"}, {.program = 2, .rung_name = "low"}}};
 
 class HlsInterleaver : public ::testing::Test {
  protected:
@@ -25,9 +26,13 @@ class HlsInterleaver : public ::testing::Test {
 
   void run_for(Duration time) {
     for (const Instant end = now_ + time; now_ < end; now_ += 10ms) {
-      const Bytes out = interleaver_.poll(now_);
-      for (const TsPacket packet : ts_packets(out)) {
-        if (const auto dts = packet.dts()) stamps_.push_back(*dts);
+      std::ranges::move(interleaver_.poll(now_), std::back_inserter(logged_));
+      for (; !logged_.empty() && logged_.front().due <= now_; logged_.pop_front()) {
+        for (const TsPacket packet : ts_packets(logged_.front().packets)) {
+          if (const auto dts = packet.dts()) stamps_.push_back(*dts);
+        }
+        if (last_out_ != kLongAgo) longest_stall_ = std::max(longest_stall_, now_ - last_out_);
+        last_out_ = now_;
       }
     }
   }
@@ -43,23 +48,47 @@ class HlsInterleaver : public ::testing::Test {
     return Duration{1s} * most / kTsTicksPerSecond;
   }
 
-  Interleaver interleaver_{
-      Lineup{.tracks = {{.program = 1, .rung_name = "high"}, {.program = 2, .rung_name = "low"}}}};
+  Interleaver interleaver_{kLineup};
   Instant now_{100s};
+  std::deque<Muxer::Paced> logged_;
   std::vector<std::int64_t> stamps_;
+  Instant last_out_ = kLongAgo;
+  Duration longest_stall_{};
 };
 
-TEST_F(HlsInterleaver, KeepsTheTracksInStepThoughEitherComesSecondsLate) {
+TEST_F(HlsInterleaver, KeepsTheTracksInStepThoughEitherIsAlwaysSecondsLate) {
   for (const int late : {0, 1}) {
-    for (int number = 6 * late; number < 6 * late + 9; ++number) {
-      if (number < 6 * late + 6) add(1 - late, number);
-      if (number >= 6 * late + 3) add(late, number - 3);
+    interleaver_ = Interleaver{kLineup};
+    stamps_.clear();
+    for (int number = 0; number < 15; ++number) {
+      if (number < 12) add(1 - late, number);
+      if (number >= 3) add(late, number - 3);
       run_for(2s);
     }
+    run_for(5s);
+    EXPECT_EQ(stamps_.size(), 24 * kPicturesOfASegment);
+    EXPECT_LE(skew(), 200ms);
+  }
+}
+
+TEST_F(HlsInterleaver, WaitsForBothTracksAfterThePackagerHasStalled) {
+  for (int number = 0; number < 4; ++number) {
+    add(0, number);
+    run_for(900ms);
+    add(1, number);
+    run_for(number == 1 ? 20s : 1100ms);
   }
   run_for(5s);
-  EXPECT_EQ(stamps_.size(), 24 * kPicturesOfASegment);
+  EXPECT_EQ(stamps_.size(), 8 * kPicturesOfASegment);
   EXPECT_LE(skew(), 200ms);
+}
+
+TEST_F(HlsInterleaver, HandsASegmentOverForTheLogAsSoonAsAllTracksHaveIt) {
+  add(0, 0);
+  add(1, 0);
+  run_for(10ms);
+  EXPECT_GE(logged_.size(), 2 * (kPicturesOfASegment - 2));
+  EXPECT_TRUE(stamps_.empty());
 }
 
 TEST_F(HlsInterleaver, GoesOnWithoutATrackThatHasDied) {
@@ -70,6 +99,7 @@ TEST_F(HlsInterleaver, GoesOnWithoutATrackThatHasDied) {
   }
   run_for(1s);
   EXPECT_EQ(stamps_.size(), 8 * kPicturesOfASegment);
+  EXPECT_LE(longest_stall_, 200ms);
 }
 
 }  // namespace

@@ -135,6 +135,13 @@ TEST_F(HlsCursor, GoesByNamesWhereEveryPlaylistIsNumberedFromZero) {
   EXPECT_EQ(poll(0, "def"), "ef");
 }
 
+TEST_F(HlsCursor, BeginsWhereATrackDoesWhosePlaylistIsWrittenLater) {
+  cursor_ = Cursor{false, 4};
+  EXPECT_EQ(poll(3, "abc"), "c");
+  cursor_ = Cursor{false, 4};
+  EXPECT_THAT(poll(700, "abc"), IsEmpty()) << "That track has other numbers.";
+}
+
 TEST_F(HlsCursor, CanBeginWithTheNextSegment) {
   cursor_ = Cursor{false};
   EXPECT_THAT(poll(3, "abc"), IsEmpty());

@@ -5,6 +5,7 @@
 #include "lab/client/response_reader.h"
 #include "lab/client/sctp_channel.h"
 #include "lab/record/fingerprint.h"
+#include "lab/sim/web/viewer_feed.h"
 
 namespace mixcast::lab {
 namespace {
@@ -64,6 +65,24 @@ TEST(SctpChannel, ItsWindowOpensAsAServerAcknowledges) {
   round_trip();
   round_trip();
   EXPECT_EQ(delivered, sent);
+}
+
+// A real client can be frozen between its viewer's turn and the page's, which dates a segment by its age.
+TEST(ViewerFeed, HandsOnNothingThatWasPlayedBeforeAFreeze) {
+  web::ViewerFeed feed;
+  const auto played = [](SegmentId id, bool keyframe, Instant at) {
+    return Played{.segment = {.id = id, .keyframe = keyframe}, .latest = at + 2800ms, .age = 2500ms};
+  };
+  const Instant frozen{1h};
+  const Instant thawed = frozen + 12s;
+
+  EXPECT_TRUE(feed.take(frozen, played(1, true, frozen)));
+  EXPECT_FALSE(feed.take(thawed, played(2, false, frozen)));
+  EXPECT_FALSE(feed.take(thawed, played(3, true, frozen)));
+  EXPECT_FALSE(feed.take(thawed, played(4, false, thawed)));
+  const auto resumed = feed.take(thawed, played(5, true, thawed));
+  ASSERT_TRUE(resumed);
+  EXPECT_FALSE(resumed->follows);
 }
 
 TEST(CrowdTally, CountsSegmentsThatTheOriginDidNotPublish) {

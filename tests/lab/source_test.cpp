@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "lab/source/transport_stream.h"
+#include "media/stream_reader.h"
 
 namespace mixcast::lab {
 namespace {
@@ -51,6 +52,11 @@ TEST(Source, RendersWholePacketsWithTablesBeforeEachKeyframe) {
     EXPECT_EQ(stream[frame.offset + 1], frame.keyframe ? 0x40 : 0x41);  // PID 0, or the video's.
     EXPECT_EQ(stream[picture + 5], frame.keyframe ? 0x40 : 0);          // random_access_indicator.
   }
+}
+
+TEST(Source, EachFrameOfALadderIsAPictureToAReader) {
+  const auto frames = plan_frames({}, 3s, 1);
+  EXPECT_EQ(read_units(render_stream(frames, 1, {{.name = "720p", .height = 720}})).size(), frames.size());
 }
 
 TEST(Source, AtAConstantRateAKeyframeTakesItsTimeAndTheTimestampsStay) {

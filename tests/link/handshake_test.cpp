@@ -168,6 +168,17 @@ TEST(Handshake, ABrowsersKnockOutwaitsTheOpeningOfItsChannelToANativeHost) {
   EXPECT_EQ(callee.opened.size(), 1);
 }
 
+TEST(Handshake, TwoBrowsersAgreeOnTheirCipherAndEachWithANativeHost) {
+  Net net;
+  Host& caller = net.add({Address::v4(1, 1).ip, 1, true}, {.max_links = 32, .in_browser = true});
+  Host& callee = net.add({Address::v4(2, 2).ip, 2, true}, {.max_links = 32, .in_browser = true});
+  Host& native = net.add(Address::v4(3, 3));
+  net.connect(caller, callee);
+  EXPECT_TRUE(net.can_talk(caller, callee));
+  net.connect(callee, native);
+  EXPECT_TRUE(net.can_talk(callee, native));
+}
+
 TEST(Handshake, OnlyAHelloFromADataChannelNeedsNoCookie) {
   for (const bool browser : {false, true}) {
     Net net;

@@ -45,5 +45,12 @@ TEST(Noise, SendsTheVeryBytesThatAnotherImplementationDoes) {
   EXPECT_EQ(next_message(back), "43020101007e5fc7d42fe296f2b923e4665a45dbcc13ab9f6fe1e4fa");
 }
 
+// The value is from OpenSSL.
+TEST(Noise, TwoBrowsersSealWithChaCha) {
+  Session session{{.send = all(1)}, true};
+  next_message(session);
+  EXPECT_EQ(next_message(session), "400000010020535370e9bbf3a4ceb599b2c308ced580a82183c10e4b");
+}
+
 }  // namespace
 }  // namespace mixcast::linking

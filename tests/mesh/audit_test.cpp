@@ -43,7 +43,7 @@ class Audited : public testing::Test {
       if (const auto statement = books_.poll_statement(now_, linked_, {}, 1)) {
         for (const tracking::Dealing& dealing : statement->dealings) reported_ += dealing.taken;
         books_.handle_verdicts(now_, {.serial = statement->serial,
-                                      .period = 2s,
+                                      .period = period_,
                                       .peers = std::vector(statement->dealings.size(), verdict_)});
       }
       audit_.assess(now_, neighbor_, {}, 100ms);
@@ -68,6 +68,7 @@ class Audited : public testing::Test {
   Neighbor neighbor_{.id = {1, 1}, .peer = PeerId{7}};
   Neighbors linked_{&neighbor_};
   tracking::Verdict verdict_;
+  Duration period_ = 2s;
   Duration reported_{};
   Instant now_{1h};
 };
@@ -224,6 +225,17 @@ TEST_F(AtTheOrigin, ABidCountsAfterItsTrialOnlyInTheLanesThatSpread) {
   run_for(3s);
   EXPECT_EQ(audit_.credits()[neighbor_].highest(0), wire::kHighestBid);
   EXPECT_LT(audit_.credits()[neighbor_].highest(1), wire::kHighestBid);
+}
+
+// With 200,000 viewers, a new root's witnesses speak only every ten seconds.
+TEST_F(AtTheOrigin, ATrialLastsUntilItsWitnessesCanHaveSpoken) {
+  period_ = 10s;
+  verdict_ = {.given = 12};
+  neighbor_.served_lanes = 0b1;
+  run_for(15s);
+  EXPECT_GT(audit_.credits()[neighbor_].highest(0), 100);
+  run_for(5s);
+  EXPECT_EQ(audit_.credits()[neighbor_].highest(0), tuning::kPlayingBid);
 }
 
 TEST_F(AtTheOrigin, WhileCheatsAreAboutARealHubOutbidsAnAccompliceOnTrial) {

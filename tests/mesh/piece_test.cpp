@@ -54,7 +54,7 @@ TEST_F(Pieces, SoundDoesNotWaitLongForAPictureThatNeverComes) {
 TEST_F(Pieces, AReceiptNamesTheLastSegmentAndNotTheSerial) {
   add(100, 0);
   add(101, 50);
-  EXPECT_EQ(next().receipt(channel.crypto).number, 101);
+  EXPECT_EQ(next().receipt().number, 101);
 }
 
 TEST_F(Pieces, NeitherSignatureHoldsInAnotherRung) {

@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
+#include "base/random.h"
 #include "protocol/mesh/supply/allowance.h"
 
 namespace mixcast {
@@ -20,6 +23,31 @@ TEST(PushQueue, TheEarliestTurnGoesFirstWithinAClass) {
   add(queue, SendClass::kLive, 5, 100);
   add(queue, SendClass::kLive, 4);
   EXPECT_EQ(queue.take(kNow)->segment, 4);
+}
+
+TEST(PushQueue, PushesLeaveByTurnWhetherOrNotTheyCameInThatOrder) {
+  PushQueue queue{10'000};
+  std::multiset<SegmentId> waiting;
+  Random random{1};
+  for (int i = 0; i < 5000; ++i) {
+    const auto segment = static_cast<SegmentId>(random.below(4) == 0 ? random.below(i + 1) : i);
+    add(queue, SendClass::kLive, *waiting.insert(segment));
+    while (!waiting.empty() && random.below(i % 1000 < 500 ? 4 : 20) >= 3)
+      ASSERT_EQ(queue.take(kNow)->segment, waiting.extract(waiting.begin()).value());
+  }
+}
+
+TEST(PushQueue, AnEdgeReplacesALossHoweverMuchItHasSentToOthersInARoundTrip) {
+  PushQueue queue{8000, 300ms};
+  for (int i = 0; i < 6000; ++i) {
+    const NeighborId to{static_cast<std::uint16_t>(i % 600)};
+    queue.note_sent({.queued = kNow + i * 30us, .segment = i, .neighbor = to}, i / 600);
+  }
+  const std::vector<Push> lost = queue.take_lost({7}, {.first = 0, .count = 2});
+  ASSERT_EQ(lost.size(), 2);
+  EXPECT_EQ(lost[0].segment, 7);
+  EXPECT_EQ(lost[1].segment, 607);
+  EXPECT_TRUE(queue.take_lost({7}, {.first = 0, .count = 2}).empty());
 }
 
 // The origin once dropped the tail of such a keyframe, and then nobody could decode it.

@@ -111,6 +111,21 @@ TEST(DownlinkGauge, TellsANarrowLineFromAnUnevenSender) {
   EXPECT_EQ(agreeing_windows({2600, 950, 2000, 700, 3000}), 1);
 }
 
+TEST(DownlinkGauge, TakesWindowsThatReopenAfterASilenceForNoNarrowLine) {
+  DownlinkGauge gauge;
+  Instant now{1h};
+  gauge.note({.at = now, .bytes = 1200});
+  const auto trickle_for = [&](Duration span) {
+    for (const Instant end = now + span; now < end; now += 15ms) gauge.note({now, 1200, 700ms});
+  };
+  now += 700ms;
+  trickle_for(600ms);
+  EXPECT_FALSE(gauge.take());
+  trickle_for(600ms);
+
+  EXPECT_TRUE(gauge.take());
+}
+
 TEST(DownlinkGauge, BelievesAQueueThatOverflowsThoughABusyHostReadsItUnevenly) {
   EXPECT_GE(agreeing_windows({400, 900, 2000, 700, 300}, 0.4), 3);
   EXPECT_LT(agreeing_windows({400, 900, 2000, 700, 300}, 0.01), 3);

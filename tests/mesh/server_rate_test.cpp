@@ -60,6 +60,16 @@ TEST(ServerRate, FallsToWhatTheLineCarriesAndKeepsItsQueueShort) {
   }
 }
 
+TEST(ServerRate, PathsThatLoseNearlyAllDoNotSpeakForTheLine) {
+  Server server;
+  for (std::size_t peer = 0; peer < server.peers.size(); ++peer)
+    server.peers[peer].losing = peer % 3 == 0 ? 3 : 10;
+  while (server.uplink.capacity() == kTold) server.run_for(1ms);
+
+  // Over a quarter has arrived.
+  EXPECT_GT(server.uplink.capacity(), kTold * 0.15);
+}
+
 TEST(ServerRate, ComesBackWhenTheLineDoes) {
   Server server{kTold * 0.6};
   server.run_for(10s);

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "lab/stand_in_crypto.h"
 #include "protocol/mesh/segments/store.h"
 
@@ -31,6 +33,29 @@ TEST(Store, AMadeUpNumberWithAFreshBirthKeepsNothingBehindIt) {
   EXPECT_TRUE(store.from(0).empty());
   EXPECT_TRUE(store.has_expired(9));
   EXPECT_FALSE(store.has_expired(11));
+}
+
+TEST(HeldSegment, WhatIsDealtDecodesWhicheverPacketIsLost) {
+  const Instant born{1h};
+  const Channel channel{real_crypto(), real_crypto().event_key({}).channel};
+  const wire::SegmentHeader header{.id = 10, .size = 9000, .first_lane = 4, .spares = 1};
+  Segment segment{.id = header.id, .media = Bytes(header.size)};
+  std::iota(segment.media.begin(), segment.media.end(), 0);
+  HeldSegment whole{channel, header, born};
+  whole.set_body(Body::sign(channel, channel.crypto.event_key({}), header, segment, {}));
+  for (int lost = 0; lost < packets_dealt(header); ++lost) {
+    HeldSegment copy{channel, header, born};
+    int turn = 0;
+    for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
+      for (int index = 0; index < whole.gate(lane, false); ++index) {
+        std::array<std::uint8_t, kMaxDatagram> buffer;
+        wire::Coded packet{.header = header, .lane = lane};
+        whole.dealt(lane, index, buffer, packet);
+        ASSERT_TRUE(turn++ == lost || copy.add(packet, PeerId{1}));
+      }
+    }
+    EXPECT_TRUE(copy.verify(channel)) << lost;
+  }
 }
 
 }  // namespace

@@ -2,12 +2,15 @@
 
 #include <gtest/gtest.h>
 
+#include <utility>
+
 namespace mixcast {
 namespace {
 
 // An origin with a keyframe each second, and a thousand viewers with 1.9 streams of upload each.
 struct Event {
   void run_for(Duration span) {
+    const double usual_share = std::exchange(spare_share, share);
     for (const Instant end = now + span; now < end; now += 33ms) {
       const bool keyframe = frames++ % 30 == 0;
       burst = burst.next(33ms, keyframe ? keyframe_bytes : 9000, Rate::kbps(2500));
@@ -16,6 +19,7 @@ struct Event {
       packets += blocks;
       spares += surplus.take_spare(burst, blocks) ? 1 : 0;
     }
+    spare_share = usual_share;
   }
   [[nodiscard]] double factor() const { return surplus.headroom().factor(); }
 
@@ -25,6 +29,7 @@ struct Event {
                            .upload_capacity = Rate::kbps(5'100'000),
                            .upload_median = Rate::kbps(5100)};
   int keyframe_bytes = 45'000;
+  double share = 0.05;  // Of spares.
   Surplus surplus;
   Burst burst;
   Instant now{1h};
@@ -42,6 +47,18 @@ TEST(Surplus, GoesToSparesIfBurstsAreShortAndToHeadroomIfTheyAreLong) {
   EXPECT_NEAR(1.0 * even.spares / even.packets, 0.04, 0.02);
   EXPECT_GT(bursty.factor(), 1.25);
   EXPECT_EQ(bursty.spares, 0);
+}
+
+TEST(Surplus, ByDefaultGoesToHedgingWithoutSpares) {
+  Event even{.share = spare_share};
+  Event bursty{.keyframe_bytes = 200'000, .share = spare_share};
+  Event jittery{.share = spare_share};
+  jittery.audience.decode_age_p50 = 500ms;
+  for (Event* event : {&even, &bursty, &jittery}) {
+    event->run_for(20s);
+    EXPECT_EQ(event->surplus.headroom().hedging, event == &even);
+    EXPECT_EQ(event->spares, 0);
+  }
 }
 
 TEST(Surplus, IsNotRaisedByAFewFastLinesOrByLiars) {

@@ -102,12 +102,12 @@ TEST_F(Estimate, IgnoresOneNeighborsFalseReports) {
   });
 }
 
-TEST_F(Estimate, KeepsAThirdBehindAnotherProgramsQueueAndTakesTheRestBack) {
+TEST_F(Estimate, KeepsAQuarterBehindAnotherProgramsQueueAndTakesTheRestBack) {
   on_every_seed(4'000, [&](Line& line) {
     line.run_for(5s);
     line.others_queue = 150ms;
     line.run_for(10s);
-    EXPECT_NEAR(note("estimate / rate", ratio(line)), 1.0 / 3, 0.1);
+    EXPECT_NEAR(note("estimate / rate", ratio(line)), 0.25, 0.05);
     line.others_queue = 0ms;
     EXPECT_LT(note("back after ms", time_to_find(line, 10s)), 4'000);
   });

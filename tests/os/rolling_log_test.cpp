@@ -59,6 +59,20 @@ TEST_F(Rolling, ASuccessorGoesOnAfterWhatIsThere) {
   EXPECT_EQ(logged(), stream);
 }
 
+TEST_F(Rolling, ATailStandsUntilTheStreamGoesOn) {
+  open();
+  for (const Bytes& tail : {Bytes{200, 201}, Bytes{202}}) {
+    add();
+    log->set_tail(tail);
+    Bytes both = stream;
+    both.insert(both.end(), tail.begin(), tail.end());
+    for (const Instant limit = host_now() + 1min; logged() != both;) ASSERT_LT(host_now(), limit);
+  }
+  add();
+  close();
+  EXPECT_EQ(logged(), stream);
+}
+
 TEST_F(Rolling, AfterAFailedWriteItSaysSoAndHasNoGap) {
   open();
   ASSERT_TRUE(adds_until([&] { return !logged().empty(); }));

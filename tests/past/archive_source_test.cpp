@@ -159,6 +159,30 @@ TEST_F(Past, EachRungOfALadderHasItsOwnPicturesAndAllLanguages) {
   EXPECT_EQ(frame_hashes(played("audio"), "-map 0:a:1"), frame_hashes(stream, "-map 0:a:1"));
 }
 
+// As when an encoder reconnects with a backlog.
+TEST_F(Past, NoPictureIsTornOrRepeatedIfASlotEndsBetweenTheRungsKeyframes) {
+  const Bytes whole = encode_ladder();
+  Bytes stream;
+  Bytes held;
+  int begun = 0;  // Of the top rung's pictures.
+  for (const TsPacket packet : ts_packets(whole)) {
+    const bool is_lower = packet.pid() == kVideoPid + 1 || packet.pid() == kVideoPid + 2;
+    std::ranges::copy(packet.bytes(), std::back_inserter(is_lower && begun < 3 ? held : stream));
+    if (packet.pid() == kVideoPid && packet.starts_unit() && ++begun == 3)
+      std::ranges::copy(held, std::back_inserter(stream));
+  }
+  std::vector<Cut> cuts = cut_by_timestamps(stream);
+  const Duration shift = past::start_of(slot_at(kShowBegins) + 2).time_since_epoch() - 10ms -
+                         cuts.front().born.time_since_epoch();
+  for (Cut& cut : cuts) cut.born += &cut == cuts.data() ? shift : shift + 20ms;
+  const std::vector<Segment> run = run_of(cuts);
+  store(run);
+  end_after(run.back());
+  for (const int rung : {0, 1, 2})
+    EXPECT_EQ(frame_hashes(played(fmt::format("r{}", rung)), "-map 0:v"),
+              frame_hashes(whole, fmt::format("-map 0:v:{}", rung)));
+}
+
 TEST_F(Past, ARestartWithOtherRungsChangesNoOldSlice) {
   ASSERT_TRUE(note_rung_names(folder, kShowBegins, {"high", "middle", "low"}));
   std::vector<Cut> cuts = cut_by_timestamps(encode_ladder());

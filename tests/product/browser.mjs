@@ -57,8 +57,8 @@ export async function openInFirefox(show, url, home, { script, prefs } = {}) {
     product: "firefox",
     extraPrefsFirefox: prefs,
     protocol: "webDriverBiDi",
-    executablePath: installAt(show, home, pathOf("firefox-esr")),
-    debuggingPort: await portInto(show, home),
+    executablePath: home ? installAt(show, home, pathOf("firefox-esr")) : pathOf("firefox-esr"),
+    debuggingPort: home && (await portInto(show, home)),
   });
   show.atEnd(() => browser.close());
   const page = await browser.newPage();

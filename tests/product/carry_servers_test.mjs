@@ -1,14 +1,14 @@
 // The servers keep and pass on a carried stream's segments whole, while the packager's server or one of them fails.
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { readdirSync, readFileSync } from "node:fs";
+import { existsSync, readdirSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 
 import { CargoReader } from "../../web/carry/cargo.js";
 import { Api } from "./api.mjs";
 import { startViewer } from "./edges.mjs";
-import { MIXCAST, Show, until } from "./harness.mjs";
+import { MIXCAST, Show, sleep, until } from "./harness.mjs";
 import { hasPacked, makeLadderClip, pack, sha256, startNginx } from "./packager.mjs";
 import { Pair, succeeds } from "./pair.mjs";
 import { assertDurable, recordEvents } from "./promises.mjs";
@@ -25,6 +25,8 @@ function unpack(stream) {
   }
   return [...parcels.values()].map(({ track, name, bytes }) => `v${track}/${name} ${sha256(bytes)}`);
 }
+
+const archived = (show) => new Set(["270p", "180p"].flatMap((rung) => unpack(execFileSync(MIXCAST, ["archive", "export", "--data", show.data, "--rung", rung], { maxBuffer: Infinity }))));
 
 const packed = (show) =>
   ["v0", "v1"].flatMap((track) => readdirSync(join(show.folder, "hls/live", track)).filter((name) => name.endsWith(".ts")).map((name) => `${track}/${name} ${sha256(readFileSync(join(show.folder, "hls/live", track, name)))}`));
@@ -57,11 +59,31 @@ story("every carried segment is in the archive, though signatures expire and the
   assert.equal((await new Api(show.control).ask("POST", "events/1/end")).status, 200);
   await succeeds(origin);
   assertDurable(show, record);
-  const kept = new Set(["270p", "180p"].flatMap((rung) => unpack(execFileSync(MIXCAST, ["archive", "export", "--data", show.data, "--rung", rung], { maxBuffer: Infinity }))));
+  const kept = archived(show);
   assert.deepEqual(packed(show).filter((segment) => !kept.has(segment)), []);
 });
 
-story("a standby goes on carrying when the primary is killed", async (show) => {
+story("a packager that stalls, and then begins anew with the same names, is carried whole", async (show) => {
+  await Promise.all([makeLadderClip(show, "one.mp4", 6), makeLadderClip(show, "two.mp4", 3, { picture: "testsrc" })]);
+  const cdn = await startNginx(show);
+  const origin = await show.broadcast("--carry", `${cdn.url}live/master.m3u8`, "--no-port-mapping");
+  await succeeds(pack(show, "-re -i one.mp4", { seconds: 1, listed: 3, flags: "temp_file+omit_endlist" }));
+  const first = packed(show);
+  await origin.says(/has stopped growing/);
+  await succeeds(pack(show, "-re -i two.mp4", { seconds: 1, listed: 3 }));
+  await origin.says(/has begun anew.*has ended.*has stopped publishing/s);
+  await show.endEvent();
+  await succeeds(origin);
+  const kept = archived(show);
+  assert.deepEqual([...first, ...packed(show)].filter((segment) => !kept.has(segment)), []);
+  assert.doesNotMatch(origin.out + origin.err, /mixcast watch|\.mp4/);
+  for (const target of [["--out", "gray.mp4"], ["--site", "gray"]]) {
+    const attempt = show.mixcast("archive", "export", "--data", show.data, ...target);
+    assert.deepEqual([await attempt.exited, /was carried/.test(attempt.err), existsSync(join(show.folder, "gray.mp4"))], [1, true, false]);
+  }
+});
+
+story("a standby goes on carrying when the primary is killed, and the End finds nothing missing", async (show) => {
   await makeLadderClip(show, "show.mp4", 8);
   pack(show, "-re -stream_loop -1 -i show.mp4");
   const [cdn, pair] = [await startNginx(show), new Pair(show)];
@@ -75,4 +97,46 @@ story("a standby goes on carrying when the primary is killed", async (show) => {
   await primary.stop("SIGKILL");
   const before = wholeSegments();
   await until("it has four more", () => wholeSegments() >= before + 4);
+  await pair.start(primary.index, "--no-port-mapping");
+  const api = new Api((await pair.settled())[0].control);
+  await until("End is 200", () => api.ok("POST", "events/1/end"));
+});
+
+// The primary's segments come that much later than the standby's.
+async function killLatePrimary(show, lateMs) {
+  show.atEventEnd = [];
+  await makeLadderClip(show, "show.mp4", 30);
+  const [pair, late] = [new Pair(show), new Set()];
+  const site = (host) =>
+    serve(show, ({ url }, answer) => {
+      try {
+        const file = readFileSync(join(show.folder, "hls", url));
+        setTimeout(() => answer.end(file), late.has(host) && url.endsWith(".ts") ? lateMs : 0);
+      } catch {
+        answer.writeHead(404).end();
+      }
+    });
+  const urls = new Map(await Promise.all(pair.hosts.map(async (host) => [host, await site(host)])));
+  pair.startEtcd();
+  pair.input = (host) => ["--carry", `${urls.get(host)}live/master.m3u8`];
+  for (const index of [0, 1]) await pair.start(index, "--no-port-mapping");
+  const packager = pack(show, "-re -i show.mp4");
+  const [primary, standby] = await pair.settled();
+  late.add(pair.hosts[primary.index]);
+  await hasPacked(show, packed(show).length / 2 + 2);
+  await sleep(1000);
+  await primary.stop("SIGKILL");
+  await hasPacked(show, packed(show).length / 2 + 3);
+  await packager.stop();
+  await pair.start(primary.index, "--no-port-mapping");
+  show.data = join(show.folder, `data${standby.index}`);
+  return new Api(standby.control);
+}
+
+story("the archive has each carried segment whole, though the standby had fetched it before the primary", async (show) => {
+  const api = await killLatePrimary(show, 400);
+  await until("End is 200", () => api.ok("POST", "events/1/end"));
+  const [kept, all] = [archived(show), packed(show)];
+  const last = Math.max(...all.map((segment) => Number(segment.match(/(\d+)\.ts/)[1])));
+  assert.deepEqual(all.filter((segment) => !kept.has(segment) && Number(segment.match(/(\d+)\.ts/)[1]) < last - 1), []);
 });

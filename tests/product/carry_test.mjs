@@ -66,7 +66,7 @@ story("hls.js and Shaka get the packager's bytes across an ad break and a change
   for (const fan of fans) {
     const ads = (await fan.assertExact(show)).filter((path) => path.startsWith("/ad/"));
     assert.equal(new Set(ads.map((path) => basename(path))).size, AD_SEGMENTS);
-    assert.equal((await fan.look()).stalls, 0, `${fan.name} has stalled`);
+    await fan.assertSmooth();
   }
   assert.doesNotMatch(origin.out + origin.err, /s3cret/);
 });

@@ -26,9 +26,9 @@ export class Day {
     for (const index of indices) this.apis[index] = new Api((await this.pair.start(index, ...this.#flags(index))).control);
   }
 
-  async startAlone() {
+  async startAlone(...flags) {
     [this.show.origin, this.show.data] = [this.pair.hosts[0], "data0"];
-    this.pair.servers[0] = await this.show.broadcast(...this.#flags(0));
+    this.pair.servers[0] = await this.show.broadcast(...this.#flags(0), ...flags);
     this.apis[0] = new Api(this.show.control);
   }
 

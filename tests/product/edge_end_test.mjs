@@ -1,8 +1,9 @@
-// An edge says that an event has ended only while it would hear of the next.
+// A server says that an event has ended only while it would hear of the next.
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
 import { Api } from "./api.mjs";
+import { Day, KEY } from "./day.mjs";
 import { startEdge } from "./edges.mjs";
 import { Show, until } from "./harness.mjs";
 
@@ -32,4 +33,20 @@ test("an edge that hears no tracker after the End refuses its playlist, and serv
     await until("the next event is open", () => api.ok("PUT", "events/2"));
     send();
     await playlistIs("live");
+  }));
+
+test("so does an origin of a pair that no longer hears etcd", () =>
+  Show.of(async (show) => {
+    const day = new Day(show);
+    await Promise.all([day.start(0, 1), show.makeClip("clip.mp4", 2)]);
+    const [primary] = await day.elected();
+    const encoder = show.ffmpeg(`-re -stream_loop -1 -i clip.mp4 ${day.pair.hosts.map((host) => `-c copy -f flv rtmp://${host}:1935/live/${KEY}`).join(" ")}`);
+    const playlist = () => fetch(`http://${day.pair.hosts[primary]}:7700/hls/${show.link.slice(-64)}/live.m3u8`);
+    await until("the playlist is live", async () => (await playlist()).ok);
+    await encoder.stop();
+    await day.ask(primary, "POST", "events/1/end");
+    await until("it has ended", async () => (await (await playlist()).text()).includes("ENDLIST"));
+    day.pair.etcd.child.kill("SIGSTOP");
+    await until("it is refused", async () => (await playlist()).status === 503);
+    day.pair.etcd.child.kill("SIGCONT");
   }));

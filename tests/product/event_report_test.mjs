@@ -2,7 +2,9 @@
 import assert from "node:assert/strict";
 import { mkdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
+import { test } from "node:test";
 
+import { Report } from "../../web/report.js";
 import { KEY, story } from "./day.mjs";
 import { sleep, until } from "./harness.mjs";
 
@@ -43,4 +45,24 @@ story("a damaged report is named, and stays as it is", async (day, show) => {
   assert.equal(await day.apis[0].refusal("GET", "events/1/report"), "report_unreadable");
   await day.pair.servers[0].stop();
   assert.equal(readFileSync(file, "utf8"), '{"format":1,"steps":[[');
+});
+
+test("a page that stays for the next event tells of its last seconds, and then begins a new minute", async (context) => {
+  let now = 0;
+  const told = [];
+  context.mock.method(performance, "now", () => now);
+  context.mock.method(globalThis, "fetch", async (url) => told.push(Object.fromEntries(new URL(url).searchParams)) && Response.json({ period_ms: 4000 }));
+  globalThis.document = { hidden: false };
+  const browser = { userAgent: "SMART-TV" };
+  Object.defineProperty(globalThis, "navigator", { value: browser, configurable: true });
+  const report = new Report({ id: "0", options: new URLSearchParams() }, () => ["https://live.example.org/"]);
+  async function show(state, ms) {
+    for (const until = now + ms; now < until; now += 100) await sleep(0, report.note({ state, rung: "", delayMs: 0, videoComes: true, inMesh: false, byHls: false }));
+    return told.splice(0);
+  }
+  const first = await show("live", 10_000);
+  browser.userAgent = "";
+  first.push(...(await show("ended", 3000)));
+  assert.deepEqual([first.reduce((sum, { played_ms }) => sum + Number(played_ms), 0), first.at(-1).state, first.at(-1).device], [10_000, "gone", "tv"]);
+  assert.equal((await show("live", 2000))[0].before_ms, "0");
 });

@@ -7,9 +7,9 @@ import { Strain } from "../../web/strain.js";
 
 const FRAME_MS = 40;
 
-// A track whose decoder puts a picture out when `work()` is called. Picture N is due at N frames, and comes 300 ms before.
+// A track whose decoder puts out `speed` pictures a frame. Picture N is due at N frames, and comes 300 ms before.
 function pictureTrack() {
-  const [decoded, drawn, queue] = [[], [], []];
+  const [decoded, drawn, dropped, queue] = [[], [], [], []];
   let [now, next, output] = [0, 0];
   Object.assign(globalThis, {
     document: { hidden: false },
@@ -19,20 +19,22 @@ function pictureTrack() {
     },
     VideoDecoder: function (callbacks) {
       output = callbacks.output;
-      return { configure() {}, decode: ({ timestamp }) => (decoded.push(timestamp / 1000 / FRAME_MS), queue.push(timestamp)) };
+      const decode = ({ timestamp }) => (decoded.push(timestamp / 1000 / FRAME_MS), queue.push(timestamp));
+      return Object.defineProperty({ configure() {}, decode, reset: () => dropped.push(...queue.splice(0)) }, "decodeQueueSize", { get: () => queue.length });
     },
   });
   const canvas = { getContext: () => ({ drawImage: ({ timestamp }) => drawn.push(timestamp / 1000 / FRAME_MS) }) };
   const track = new PictureTrack({ offset: 300, notePicture() {} }, canvas, assert.fail);
-  const run = (frames, worksEvery = 1) => {
+  const run = (frames, { speed = Infinity, isHeldUp = false } = {}) => {
     for (const end = next + frames; next < end; ++next) {
       const [pts, key] = [(now = next * FRAME_MS), next % 50 === 0];
       track.add(now, { pts, dts: pts, key, codec: key ? "avc1" : undefined, sequence: "one" });
+      if (isHeldUp) continue;
       track.advance(now);
-      if (next % worksEvery === 0) for (const timestamp of queue.splice(0)) output({ timestamp, close() {} });
+      for (const timestamp of queue.splice(0, speed < 1 ? next % (1 / speed) === 0 : speed)) output({ timestamp, close() {} });
     }
   };
-  return { track, decoded, drawn, run };
+  return { track, decoded, drawn, dropped, run };
 }
 
 test("a hidden page decodes nothing, keeps its time, and goes on from the last keyframe", (t) => {
@@ -53,6 +55,21 @@ test("a hidden page decodes nothing, keeps its time, and goes on from the last k
   assert.deepEqual(drawn, Array.from({ length: 10 }, (_, i) => 268 + i));
   assert.equal(track.pictures.dropped, 0);
   assert.ok(!track.hasMuteDecoder);
+});
+
+test("a thread that was held up drops no picture undecoded, and a slow machine does at each keyframe", (t) => {
+  const real = performance;
+  t.after(() => (globalThis.performance = real));
+  const { track, dropped, run } = pictureTrack();
+  run(30);
+  run(30, { isHeldUp: true });
+  run(40, { speed: 5 });
+  assert.deepEqual(dropped, []);
+
+  for (let keyframe = 150; keyframe < 400; keyframe += 50) {
+    run(keyframe === 150 ? 60 : 50, { speed: 0.25 });
+    assert.equal(track.shownPts / FRAME_MS, keyframe);
+  }
 });
 
 test("a page uploads half while it drops pictures, and all again afterwards", () => {

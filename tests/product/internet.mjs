@@ -85,6 +85,21 @@ export class Internet {
     return { ip, enter: laptop.enter, sentBytes, blockUdp, blockUdpTo, setDownlink };
   }
 
+  // One NAT without a hairpin, and `desks` on one switch behind it. With `isolates`, they reach only the router.
+  async office({ desks: count, isolates = false }) {
+    const { ip, enter, sentBytes, setDownlink, blockUdp } = await this.home({ nat: "none" });
+    shell(enter, `sysctl -qw net.ipv4.ip_forward=1; ip link add lan up type bridge; ip address add 192.168.1.1/24 dev lan; ${firewall("usual")}`);
+    const desks = [];
+    while (desks.length < count) {
+      const desk = { ...(await this.#namespace()), ip: `192.168.1.${10 + desks.length}` };
+      const port = `desk${desks.push(desk)}`;
+      shell(enter, `ip link add ${port} up master lan type veth peer name wire netns ${desk.pid}; bridge link set dev ${port} isolated ${isolates ? "on" : "off"}`);
+      shell(desk.enter, `ip link set wire up; ip address add ${desk.ip}/24 dev wire; ip route add default via 192.168.1.1`);
+    }
+    const receivedBytes = () => JSON.parse(shell(enter, "ip -json -stats link show wan"))[0].stats64.rx.bytes;
+    return { ip, desks, sentBytes, receivedBytes, setDownlink, blockUdp };
+  }
+
   async #namespace() {
     const { pid } = this.#show.run("unshare", ["--net", "sleep", "infinity"]).child;
     await until("the namespace is made", () => readlinkSync(`/proc/${pid}/ns/net`) !== readlinkSync("/proc/self/ns/net"));

@@ -31,26 +31,33 @@ export function sendLadder(show, hosts) {
 function tapPictures(cells, heights) {
   window.shown = [];
   window.decoded = [];
-  async function describe(frame, note) {
+  // Firefox gives only RGB, which has no true hash, and converts it on the page's thread. So only the number's row is read.
+  async function describe(frame) {
     const { width, height } = frame.visibleRect;
-    const [planes, step] = [new Uint8Array(frame.allocationSize()), frame.format.includes("G") ? 4 : 1];
-    await frame.copyTo(planes).finally(() => frame.close());
-    const number = Array.from({ length: cells }, (_, bit) => (planes[step * (width * (height >> 4) + Math.floor((width * (bit + 0.5)) / cells))] > 128) << bit).reduce((a, b) => a + b);
+    const isRgb = frame.format.includes("G");
+    const [row, options] = isRgb ? [0, { rect: { x: 0, y: height >> 4, width, height: 1 } }] : [height >> 4, {}];
+    const planes = new Uint8Array(frame.allocationSize(options));
+    await frame.copyTo(planes, options).finally(() => frame.close());
+    const number = Array.from({ length: cells }, (_, bit) => (planes[(isRgb ? 4 : 1) * (width * row + Math.floor((width * (bit + 0.5)) / cells))] > 128) << bit).reduce((a, b) => a + b);
     const digest = new Uint8Array(await crypto.subtle.digest("SHA-256", planes.subarray(0, width * height)));
-    Object.assign(note, { number, rung: heights.indexOf(height), hash: [...digest].map((byte) => byte.toString(16).padStart(2, "0")).join("") });
+    return { number, rung: heights.indexOf(height), hash: [...digest].map((byte) => byte.toString(16).padStart(2, "0")).join("") };
   }
-  const note = (list, frame, more) => describe(frame, list[list.push({ at: Date.now(), ...more }) - 1]);
+  const described = new WeakMap(); // A frame never changes, so it is read once.
+  const describeOnce = (frame) => described.get(frame) ?? described.set(frame, describe(frame.clone())).get(frame);
+  async function note(list, description, more) {
+    Object.assign(list[list.push({ at: Date.now(), ...more }) - 1], await description);
+  }
   const { drawImage } = CanvasRenderingContext2D.prototype;
   CanvasRenderingContext2D.prototype.drawImage = function (frame, ...rest) {
-    note(window.shown, frame.clone());
+    note(window.shown, describeOnce(frame));
     drawImage.call(this, frame, ...rest);
   };
   window.VideoDecoder = class extends VideoDecoder {
     constructor({ output, error }) {
-      super({ output: (frame) => (note(window.decoded, frame.clone()), output(frame)), error });
+      super({ output: (frame) => (note(window.decoded, describeOnce(frame)), output(frame)), error });
     }
   };
-  const follow = (video) => video.requestVideoFrameCallback((_, { mediaTime, presentedFrames }) => (follow(video), note(window.shown, new VideoFrame(video), { mediaTime, presentedFrames })));
+  const follow = (video) => video.requestVideoFrameCallback((_, { mediaTime, presentedFrames }) => (follow(video), note(window.shown, describe(new VideoFrame(video)), { mediaTime, presentedFrames })));
   addEventListener("playing", ({ target }) => follow(target), { capture: true, once: true });
 }
 
@@ -113,8 +120,11 @@ export async function openLadderPage(browser, url, { lacks = "", ...options } = 
 export async function showsRung(page, name, limitS) {
   const from = await page.evaluate(() => window.shown.length);
   await until(`the page shows ${name}`, async () => {
-    const rungs = (await page.evaluate((first) => window.shown.slice(first).slice(-31, -1), from)).map(({ rung }) => RUNGS[rung]?.name);
-    assert.ok(rungs.length === 30 && rungs.every((rung) => rung === name), `it shows ${rungs.at(-1)}, and is ${await page.evaluate(() => document.body.dataset.state)}`);
+    // As text, since a driver takes the page's thread for each object that it passes on.
+    const seen = await page.evaluate((first) => JSON.stringify([document.body.dataset.state, window.shown.slice(first).slice(-31, -1).map(({ rung }) => rung)]), from);
+    const [state, numbers] = JSON.parse(seen);
+    const rungs = numbers.map((rung) => RUNGS[rung]?.name);
+    assert.ok(rungs.length === 30 && rungs.every((rung) => rung === name), `it shows ${rungs.at(-1)}, and is ${state}`);
     return true;
   }, limitS);
 }

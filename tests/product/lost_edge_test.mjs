@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 
 import { Api } from "./api.mjs";
-import { startEdge } from "./edges.mjs";
+import { credentialFor, startEdge } from "./edges.mjs";
 import { Show, until } from "./harness.mjs";
 
 test("an edge that dies, in an event or before it, is lost until it is back or drained, also after a restart, and one that is stopped is not", () =>
@@ -52,4 +52,18 @@ test("an edge that dies, in an event or before it, is lost until it is back or d
     await origin.stop("SIGKILL");
     await start();
     assert.match((await roomShows("Edge lost", "bern gone", "riga gone")).warnings.join(), /edge riga, so/);
+  }));
+
+test("a replica that is drained and then stopped leaves the list, and an edge with its own credential stays", () =>
+  Show.of(async (show) => {
+    await show.broadcast("--input", `udp://${show.origin}:5000`, "--no-port-mapping");
+    const [api, pool] = [new Api(show.control), await credentialFor(show, "eu", "--pool")];
+    const replica = show.mixcast("edge", show.link, "--credential", pool, "--replica", "one", "--upload-kbps", 100_000, "--shards", 1, "--listen", `${show.newHost()}:7800`);
+    const bern = await startEdge(show, "bern");
+    for (const name of ["eu.one", "bern"]) await until(`${name} is drained`, () => api.ok("PATCH", `edges/${name}`, { drained: true }));
+    await Promise.all([replica.stop(), bern.stop()]);
+    await until("only bern is listed", async () => {
+      assert.deepEqual((await api.get("edges")).edges.map(({ name, connected, drained }) => [name, connected, drained]), [["bern", false, true]]);
+      return true;
+    });
   }));

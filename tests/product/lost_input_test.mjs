@@ -1,6 +1,6 @@
-// Input that a server had no room for fails its event's End and export, and no other event's.
+// Input that a server had no room for, or never read, fails its event's End and export, and no other event's.
 import assert from "node:assert/strict";
-import { readdirSync, readFileSync } from "node:fs";
+import { readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { describe } from "node:test";
 
@@ -11,6 +11,24 @@ const LOST = /of the input after .* a part may be lost/;
 // A machine of 8 MB has room for 1 MB.
 const SMALL_MACHINE = `long __sysconf(int);
   long sysconf(int name) { return name == _SC_PHYS_PAGES ? (8 << 20) / __sysconf(_SC_PAGESIZE) : __sysconf(name); }`;
+
+// While the file `hang` is there, mixcast-ingest sleeps in its read of a datagram.
+const HANGING = `ssize_t recvfrom(int fd, void* to, size_t size, int flags, void* from, void* from_size) {
+    while (size == 65536 && access("hang", F_OK) == 0) pause();
+    return syscall(SYS_recvfrom, fd, to, size, flags, from, from_size);
+  }`;
+
+// The encoder has got rid of its clip, of which the server reads nothing.
+async function sendToHungInput(day, show) {
+  await show.makeClip("unread.ts", 1, 15, "-b:v 100k");
+  writeFileSync(join(show.folder, "hang"), "");
+  await show.ffmpeg(`-re -i unread.ts -c copy -f mpegts udp://${day.pair.hosts[0]}:9000?pkt_size=1316`).exited;
+}
+
+async function startHanging(day, show) {
+  show.enter = ["env", show.preload(HANGING)];
+  await day.startAlone("--input", `udp://${day.pair.hosts[0]}:9000`);
+}
 
 function logHasLoss(folder) {
   const mark = Buffer.from("mixcast mark\x06", "latin1");
@@ -74,5 +92,33 @@ describe("Input without room", { concurrency: true }, () => {
     await encoder.stop("SIGKILL");
     day.pair.servers[acting].child.kill("SIGCONT");
     for (const index of [acting, other]) await expectEndNames(day, show, index);
+  });
+});
+
+describe("Input that a hung mixcast-ingest has not read", { concurrency: true }, () => {
+  story("is named after a stop", async (day, show) => {
+    await startHanging(day, show);
+    await day.play(0, 0);
+    await sendToHungInput(day, show);
+    await day.pair.servers[0].stop();
+    await expectNamed(show, 0);
+  });
+
+  story("is named though it came before the event's first picture, and a stop", async (day, show) => {
+    await startHanging(day, show);
+    await sendToHungInput(day, show);
+    await day.pair.servers[0].stop();
+    show.enter = [];
+    await day.startAlone();
+    await day.play(0, 0);
+    await expectEndNames(day, show, 0);
+  });
+
+  story("is named by the End of an event that has no other input", async (day, show) => {
+    await startHanging(day, show);
+    await sendToHungInput(day, show);
+    await until("End names it", async () => (await day.apis[0].ask("POST", "events/1/end")).body.holes);
+    rmSync(join(show.folder, "hang"));
+    await expectNextIsWhole(day, 0);
   });
 });

@@ -45,14 +45,19 @@ export const PLAYERS = {
 const PROLOGUE = `
   const video = document.querySelector("video");
   const ticket = location.hash.slice(1) || undefined;
-  const seen = (window.seen = { segments: [], errors: [], stalls: 0 });
+  const seen = (window.seen = { segments: [], errors: [], stalls: 0, leastAheadS: Infinity });
   const note = (url, range, data) => crypto.subtle.digest("SHA-256", data).then((hash) => seen.segments.push({ url, range, hash: new Uint8Array(hash).toHex() }));
-  let last = { time: 0, at: Infinity };
-  // A decoder that is short of CPU stops the picture too, but with video in the buffer.
-  const isDry = ({ buffered, currentTime }) => !Array.from({ length: buffered.length }).some((_, i) => buffered.start(i) <= currentTime && buffered.end(i) - currentTime >= 0.5);
+  // Players step over a gap of 0.2 s, as at the ends of an ad.
+  const aheadS = ({ buffered, currentTime }) => Array.from({ length: buffered.length }).reduce((end, _, i) => (buffered.start(i) <= end + 0.2 ? Math.max(end, buffered.end(i)) : end), currentTime) - currentTime;
+  let [last, lookedAt] = [{ time: 0, at: Infinity, starvedMs: 0 }, 0];
+  // The picture stands for half a second. That is excused only with video in the buffer, while this page's own timer shows that it lacks CPU.
   setInterval(() => {
-    if (video.currentTime !== last.time && video.readyState > 2) last = { time: video.currentTime, at: performance.now() };
-    else if (video.readyState <= 2 && isDry(video) && performance.now() - last.at > 500) [last.at, seen.stalls] = [Infinity, seen.stalls + 1];
+    const now = performance.now();
+    last.starvedMs += Math.max(now - lookedAt - 60, 0);
+    lookedAt = now;
+    if (video.currentTime !== last.time && video.readyState > 2) last = { time: video.currentTime, at: now, starvedMs: 0 };
+    else if (now - last.at - (aheadS(video) >= 0.5 ? 4 * last.starvedMs : 0) > 500) [last.at, seen.stalls] = [Infinity, seen.stalls + 1];
+    if (aheadS(video) > 4 || seen.leastAheadS < Infinity) seen.leastAheadS = Math.min(seen.leastAheadS, aheadS(video));
   }, 50);`;
 
 // Resolves to its URL. The page of each player is there under that player's name.
@@ -107,6 +112,12 @@ export class Fan {
     const before = await this.look();
     await until(`${this.name} takes ${count} more segments`, async () => (await this.look()).segments.length >= before.segments.length + count, 60);
     assert.ok((await this.look()).cdnBytes > before.cdnBytes);
+  }
+
+  // With the tests' reserve of 4 s, it has not even come near a stall.
+  async assertSmooth() {
+    const { stalls, leastAheadS } = await this.look();
+    assert.ok(stalls === 0 && leastAheadS > 1 && leastAheadS < Infinity, `${this.name} has stalled ${stalls} times, and its buffer was down to ${leastAheadS} s`);
   }
 
   // Every segment that its player got is the file that the CDN has at that address. Returns their paths.

@@ -5,6 +5,7 @@ import { join } from "node:path";
 
 import { until } from "./harness.mjs";
 import { succeeds } from "./pair.mjs";
+import { serve } from "./sites.mjs";
 
 export const sha256 = (bytes) => createHash("sha256").update(bytes).digest("hex");
 
@@ -63,6 +64,31 @@ export async function simpleHls(show) {
   const packager = pack(show, "-re -stream_loop -1 -i own.mp4", { seconds: 1, listed: 5 });
   const [cdn] = await Promise.all([startNginx(show), hasPacked(show, 4)]);
   return { url: `${cdn.url}live/master.m3u8`, packager };
+}
+
+/**
+ * Packs the clips PART.mp4, which it makes, and lists them one after the other by the clock, from the first request on.
+ * A test may set `countOf`, for how many of the `due` segments a track lists, and `refuses`, for the requests that get a 503.
+ * @type {(show: import("./harness.mjs").Show, total: number, options?: {parts?: string[], seconds?: number, isAudioApart?: boolean}) => Promise<any>}
+ */
+export async function listLive(show, total, { parts = ["show"], seconds = 1, isAudioApart = false } = {}) {
+  for (const [index, part] of parts.entries()) {
+    await makeLadderClip(show, `${part}.mp4`, total / parts.length, { options: "-b:v:0 300k -preset ultrafast" });
+    await succeeds(pack(show, `-i ${part}.mp4`, { folder: part, seconds, listed: 0, isAudioApart, options: `-output_ts_offset ${index * 5000}` }));
+  }
+  const read = (path) => readFileSync(join(show.folder, "hls", path));
+  const entriesOf = (track) => parts.flatMap((part, index) =>
+    [...String(read(`${part}/${track}/index.m3u8`)).matchAll(/(#EXTINF.*)\n(.*)/g)].map(([, length, name], at) => `${index > 0 && at === 0 ? "#EXT-X-DISCONTINUITY\n" : ""}${length}\n/${part}/${track}/${name}\n`));
+  let began;
+  const live = { countOf: (_, due) => due, refuses: (_) => false, fetched: [], due: () => Math.floor((performance.now() - (began ?? Infinity)) / 1000 / seconds) };
+  const site = await serve(show, ({ url }, answer) => {
+    if (live.refuses(url)) return answer.writeHead(503).end();
+    if (!url.endsWith("index.m3u8")) return answer.end(read(url), () => live.fetched.push(url));
+    began ??= performance.now();
+    const [entries, count] = [entriesOf(url.split("/").at(-2)), live.countOf(url.split("/").at(-2), live.due())];
+    answer.end(`#EXTM3U\n#EXT-X-TARGETDURATION:${seconds}\n${entries.slice(0, count).join("")}${count >= entries.length ? "#EXT-X-ENDLIST\n" : ""}`);
+  });
+  return Object.assign(live, { url: `${site}${parts[0]}/master.m3u8` });
 }
 
 // The checksums of one track's decoded frames.

@@ -84,6 +84,7 @@ story("a better estimate of the edge's clock does not make the picture jump", as
 
 story("the viewer's files wait until the page has a buffer", async (world) => {
   const { answer } = world.edges.a;
+  world.edges.a.lateMs = 500;
   world.edges.a.answer = (url, signal) => (url.searchParams.delete("age_ms"), answer.call(world.edges.a, url, signal));
   const supply = (world.supply = new Supply({ id: "00", channel: [], options: new URLSearchParams("edge=a") }, ["https://a"], () => {}));
   await world.run(2000);

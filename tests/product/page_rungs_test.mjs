@@ -176,3 +176,14 @@ story("whatever is wrong with a ladder frame or a piece, the page plays on", asy
     world.supply.close();
   }
 });
+
+story("signature checks that wait long for the page's thread are not taken for a narrow downlink", async (world) => {
+  world.open("a");
+  await world.run(30_000);
+  const { verify } = crypto.subtle;
+  crypto.subtle.verify = (...args) => new Promise((resolve) => setTimeout(resolve, 300)).then(() => verify(...args));
+  await world.run(3000);
+  crypto.subtle.verify = verify;
+  await world.run(5000);
+  assert.deepEqual(rungsOf(world), ["large"]);
+});

@@ -40,6 +40,25 @@ test("a start that is set after a test stream is counted down to, until there is
     await until("the show has begun", async () => (await announced()).starts_at === "");
   }));
 
+test("a new start outlasts a restart soon after a test stream, whether the API or the flag has set it", () =>
+  Show.of(async (show) => {
+    const announced = async () => (await getJson(new URL(`${show.link.slice(-64)}/event.json`, show.page))).starts_at.slice(0, 4);
+    await show.makeClip("clip.ts", 2);
+    const first = await start(show);
+    await send(show).exited;
+    await sleep(1000);
+    await new Api(show.control).ok("PATCH", "page", { starts_at: "2998-06-01T19:00:00Z" });
+    await first.stop("SIGKILL");
+
+    const second = await start(show);
+    assert.equal(await announced(), "2998");
+    await send(show).exited;
+    await until("the second test has been on the air", async () => (await announced()) === "");
+    await second.stop("SIGKILL");
+    await start(show, "--starts-at", "2999-06-01T19:00Z");
+    assert.equal(await announced(), "2999");
+  }));
+
 test("the control room does not say that browsers who have waited for the show have no picture", { skip: !hasWasm }, () =>
   Show.of(async (show) => {
     await show.makeClip("clip.ts", 20);

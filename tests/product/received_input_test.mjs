@@ -1,7 +1,7 @@
 // Input that a server has received, but not published, is in the recording.
 import assert from "node:assert/strict";
 import { createSocket } from "node:dgram";
-import { existsSync, readdirSync, readFileSync, writeFileSync } from "node:fs";
+import { existsSync, readdirSync, readFileSync, rmSync, symlinkSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
@@ -101,6 +101,66 @@ async function stopWithABacklog(show) {
   assert.match(origin.err, /could not wait for a backlog/);
 }
 
+// No write to a regular file succeeds while `full` is there.
+const FULL_DISK = `#include <sys/stat.h>
+  static int refuses(int fd) {
+    struct stat file;
+    return fstat(fd, &file) == 0 && S_ISREG(file.st_mode) && access("full", F_OK) == 0 && (errno = ENOSPC);
+  }
+  ssize_t write(int fd, const void* from, size_t size) { return refuses(fd) ? -1 : syscall(SYS_write, fd, from, size); }
+  ssize_t pwrite(int fd, const void* from, size_t size, off_t at) { return refuses(fd) ? -1 : syscall(SYS_pwrite64, fd, from, size, at); }`;
+
+async function diskFillsUp(show) {
+  await show.makeClip("clip.ts", 3, 30, "-b:v 100k");
+  const [clip, full] = [readFileSync(join(show.folder, "clip.ts")), join(show.folder, "full")];
+  const input = ["--input", "-", "--no-port-mapping", "--program", 1];
+  show.enter = ["env", show.preload(FULL_DISK)];
+  const origin = await show.broadcast(...input);
+  await until("its input has a label", () => existsSync(join(show.data, "ahead/take")));
+  origin.child.kill("SIGSTOP");
+  // Each third ends with a packet of video, since `--program` rewrites the tables.
+  const endOfVideo = (end) => (clip.readUInt16BE(end - 187) % 0x2000 === 0x100 ? end : endOfVideo(end - 188));
+  const [first, second] = [1, 2].map((thirds) => endOfVideo(188 * Math.floor((thirds * clip.length) / 3 / 188)));
+  origin.child.stdin.write(clip.subarray(0, first));
+  await until("a third is on the disk", () => holds(show.data, clip.subarray(first - 188, first)));
+  writeFileSync(full, "");
+  origin.child.stdin.write(clip.subarray(first, second));
+  await sleep(1000);
+  rmSync(full);
+  origin.child.stdin.write(clip.subarray(second));
+  await until("the last packet is on the disk", () => holds(show.data, clip.subarray(-188)));
+  await origin.stop("SIGKILL");
+
+  writeFileSync(full, "");
+  assert.equal(await show.mixcast("broadcast", "--data", "data", "--listen", `${show.origin}:7700`, "--control", `${show.origin}:8701`, ...input).exited, 1);
+  rmSync(full);
+  await (await show.broadcast(...input)).stop();
+  await exported(show, "--out all.mkv");
+  await assertHasClip(show, "all.mkv");
+}
+
+// The disk is full for as long as it has the oldest chunk.
+async function oldestGivesWay(show) {
+  await show.makeClip("clip.ts", 3, 30, "-b:v 100k");
+  for (let event = 0; event < 2; ++event) {
+    const origin = await show.broadcast("--input", "-", "--no-port-mapping");
+    origin.child.stdin.end(readFileSync(join(show.folder, "clip.ts")));
+    await succeeds(origin);
+  }
+  const [clip, input] = [readFileSync(join(show.folder, "clip.ts")), ["--input", `udp://${show.origin}:9000`, "--no-port-mapping"]];
+  const origin = await show.broadcast(...input);
+  await until("its input has a label", () => existsSync(join(show.data, "ahead/take")));
+  origin.child.kill("SIGSTOP");
+  await sendByUdp(show, clip);
+  await until("the last packet is logged", () => holds(join(show.data, "ahead"), clip.subarray(-188)));
+  await origin.stop("SIGKILL");
+  symlinkSync(join(show.data, readdirSync(show.data).filter((name) => name.endsWith(".chunk")).sort()[0]), join(show.folder, "full"));
+  show.enter = ["env", show.preload(FULL_DISK)];
+  await (await show.broadcast(...input, "--oldest-gives-way")).stop();
+  await exported(show, "--event last --out all.mkv");
+  await assertHasClip(show, "all.mkv");
+}
+
 async function releasedLog(show) {
   await succeeds(show.run("tar", ["xzf", fileURLToPath(new URL("../recording/released_archives/2f768ab7-log.tar.gz", import.meta.url))]));
   await exported(show, ">crashed.ts");
@@ -178,6 +238,8 @@ test("received input", { concurrency: 3 }, (t) =>
     t.test("what waits for an origin that is held up outlives a crash", () => Show.of(whileHeldUp([], (origin) => origin.stop("SIGKILL")))),
     t.test("what waits for the transcoder outlives a crash of mixcast-ingest", () => Show.of(whileHeldUp(["--transcode", "80:100"], inputCrashesJustBeforeTheEnd))),
     t.test("a backlog outlives a stop", () => Show.of(stopWithABacklog)),
+    t.test("a backlog outlives a disk that is full for a moment, a crash, and a start on a full disk", () => Show.of(diskFillsUp)),
+    t.test("the oldest recording makes room for it, if it may", () => Show.of(oldestGivesWay)),
     t.test("the log that a crash of the last release left is adopted", () => Show.of(releasedLog)),
     t.test("the sound of a stream that is joined midway is recorded", () => Show.of(joinedMidway)),
     t.test("so is that of stdin, whose stream stays as it was", () => Show.of(stdinJoinedMidway)),

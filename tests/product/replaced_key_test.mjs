@@ -1,6 +1,6 @@
 // Video that came with a replaced stream key fails its own event's export, however late its server hears of that.
 import assert from "node:assert/strict";
-import { readdirSync, rmSync } from "node:fs";
+import { readdirSync, rmSync, statSync } from "node:fs";
 import { join } from "node:path";
 import { describe } from "node:test";
 
@@ -68,6 +68,8 @@ describe("An encoder that a server admitted without etcd", { concurrency: true }
       const program = show.mixcast("archive", "export", "--data", "data0", "--out", "copied.ts");
       return (await program.exited) === 1 && /may have used a replaced stream key/.test(program.err);
     });
+    const firstOf = (folder, isIt) => Math.min(...readdirSync(join(show.folder, folder)).filter(isIt).map((name) => statSync(join(show.folder, folder, name)).birthtimeMs));
+    assert.ok(firstOf("data0", (name) => name.endsWith(".oldkey")) < firstOf("data0/input", () => true), "the input came before the doubt");
     signalEtcd(day, "SIGCONT");
     await expectNamed(day, show);
   });

@@ -49,6 +49,7 @@ export function setClockForward(ms) {
 }
 
 export class Edge {
+  lateMs = 100; // A segment's age here.
   /** "up", "silent" (packets vanish), "down" (connections are reset), or a refusal as [status, body]. */
   state = "up";
   requests = [];
@@ -81,7 +82,7 @@ export class Edge {
   }
 
   get #newest() {
-    return Math.floor((this.#world.now - 100) / FRAME_MS);
+    return Math.floor((this.#world.now - this.lateMs) / FRAME_MS);
   }
 
   step(now) {

@@ -1,11 +1,11 @@
 // UDP encoders that follow each other are all recorded, however briefly each runs.
 import assert from "node:assert/strict";
 import { createSocket } from "node:dgram";
-import { readFileSync } from "node:fs";
+import { readdirSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 
-import { MIXCAST, Show, sleep } from "./harness.mjs";
+import { MIXCAST, Show, sleep, until } from "./harness.mjs";
 import { succeeds } from "./pair.mjs";
 
 const DATAGRAM = 1316;
@@ -29,12 +29,25 @@ async function sendInTurn(show, clips, msEach) {
   for (const socket of sockets) socket.close();
 }
 
-const recordsAll = (count, msEach) => async (show) => {
+async function end(show, origin) {
+  await show.endEvent();
+  await succeeds(origin);
+}
+
+// Before the first encoder's silence has lasted 2 s.
+const crashOf = (victim) => async (show, origin, lastClip) => {
+  const [log, { pid }, sentAt] = [join(show.data, "ahead"), origin.child, Date.now()];
+  await until("the last clip is logged", () => readdirSync(log).some((name) => name.endsWith(".ts") && readFileSync(join(log, name)).includes(lastClip.subarray(-188))));
+  assert.ok(Date.now() - sentAt < 1500, "it was logged only when its turn had come");
+  process.kill(victim === "server" ? pid : Number(readFileSync(`/proc/${pid}/task/${pid}/children`, "utf8")), "SIGKILL");
+  await (victim === "server" ? origin.exited : end(show, origin));
+};
+
+const recordsAll = (count, msEach, finish = end) => async (show) => {
   const clips = await makeClips(show, count);
   const origin = await show.broadcast("--input", `udp://${show.origin}:9000`, "--no-port-mapping");
   await sendInTurn(show, clips, msEach);
-  await show.endEvent();
-  await succeeds(origin);
+  await finish(show, origin, clips.at(-1));
   await succeeds(show.run("sh", ["-c", `${MIXCAST} archive export --data data >all.ts`]));
   const picturesOf = async (name) => (await succeeds(show.ffmpeg(`-i ${name} -fps_mode passthrough -f framemd5 -`))).match(/\w{32}/g);
   const sent = await Promise.all(clips.map((_, index) => picturesOf(`clip${index}.ts`)));
@@ -45,4 +58,6 @@ test("UDP encoders in a row", { concurrency: 2 }, (t) =>
   Promise.all([
     t.test("five of a second each are recorded", () => Show.of(recordsAll(5, 1000))),
     t.test("an End waits for those that came just before it", () => Show.of(recordsAll(3, 0))),
+    t.test("those that wait for their turn outlive a crash of mixcast-ingest", () => Show.of(recordsAll(3, 0, crashOf("input")))),
+    t.test("and one of the server", () => Show.of(recordsAll(3, 0, crashOf("server")))),
   ]));

@@ -74,6 +74,16 @@ story("the API switches the mesh off and on in mid-event, and that outlasts a re
   await plays(fan, "mixcast");
 });
 
+story("a fan outside the share sees the show out, and no more of the site's HLS", async (show) => {
+  show.atEventEnd = [];
+  const [{ url }] = await Promise.all([simpleHls(show), broadcastLoop(show)]);
+  await new Api(show.control).ok("PATCH", "delivery", { mesh_percent: 0 });
+  const fan = await visitSite(show, `src="${show.page}" fallback="${url}" muted`, { script: hlsJs() });
+  await plays(fan, "fallback");
+  await show.endEvent();
+  await fan.becomes("ended");
+});
+
 story("a fan whose ticket is refused does not get the fallback", async (show) => {
   const [{ url }] = await Promise.all([simpleHls(show), broadcastLoop(show, "--tickets")]);
   const { player, becomes } = await visitSite(show, `src="${show.page}" fallback="${url}" ticket="forged" muted`);

@@ -37,7 +37,7 @@ TEST(InputLog, ABacklogOfManyChunksIsAdoptedWhole) {
   }
   EXPECT_TRUE(kept_media(data) == video);
 
-  adopt_input_log(data);
+  ASSERT_TRUE(adopt_input_log(data));
   EXPECT_FALSE(std::filesystem::exists(input_log_in(data)));
   EXPECT_TRUE(kept_media(data) == video);
 }

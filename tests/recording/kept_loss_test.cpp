@@ -300,6 +300,18 @@ TEST_F(Kept, ItCountsTowardsWhatIsToBeKept) {
   EXPECT_GE(archive_bytes(folder) + size_of(files().at(0)), kAllowed);
 }
 
+TEST_F(Kept, APartnerIsToldHowFarBackALossWithoutAKnownStartReaches) {
+  KeptLoss loss = unread_input(folder, kShowBegins, 0);
+  loss.held.first.born = Held{}.first.born;
+  note_unread(loss);
+  const Path other = scratch / "other";
+  ASSERT_TRUE(Archive::open(other, disk));
+  copy_kept(folder, other);
+  const std::set<EventTime> births = births_of_kept(other).value();
+  ASSERT_EQ(births.size(), 2);
+  EXPECT_LE(*births.begin(), kShowBegins - 24h);
+}
+
 TEST_F(Kept, DamageFailsTheExport) {
   start(true);
   read(show, 0, 50);

@@ -47,6 +47,31 @@ class EventReport : public testing::Test {
       .ladder = {{"large"}, {"small"}}};
 };
 
+TEST_F(EventReport, SumsWhatEachSiteSavedAlsoAcrossARestart) {
+  second_.sites = {{"paris-office", 50, Rate::kbps(80'000)}};
+  pass(10);
+  report_ = *Chronicle::parse(report_.stored());
+  second_.sites[0].viewers = 20;
+  pass(5);
+
+  EXPECT_EQ(
+      part("sites", "paris-office"),
+      json(
+          {{"name", "paris-office"}, {"peak_viewers", 50}, {"viewer_s", 600}, {"saved_bytes", 150'000'000}}));
+  EXPECT_EQ(all()["peak_viewers"], 20);
+}
+
+TEST_F(EventReport, ViewersWhoAreAtTwoServersForAMomentAreNoPeak) {
+  pass(10);
+  // Ohio has died, and its viewers are heard at another edge before its last count is dropped.
+  second_.servers.push_back({"oslo", {.run = 3, .experience = {.heads = {.playing = 10}}}});
+  for (int i = 0; i < 3; ++i, ++second_.time_s) report_.note(second_);
+  second_.servers.erase(second_.servers.begin() + 1);
+  for (int i = 0; i < 10; ++i, ++second_.time_s) report_.note(second_);
+  EXPECT_EQ(all()["peak_viewers"], 20);
+  EXPECT_EQ(part("edges", "oslo")["peak_viewers"], 10);
+}
+
 TEST_F(EventReport, IsSplitByEdgeRegionDeviceAndQuality) {
   pass(101);
   EXPECT_EQ(all()["played_s"], 1500);
@@ -63,6 +88,38 @@ TEST_F(EventReport, IsSplitByEdgeRegionDeviceAndQuality) {
     EXPECT_EQ(bad.at("series").at("viewers").at(3), 10);
   }
   EXPECT_EQ(part("edges", "paris")["on_time"], 1);
+}
+
+TEST_F(EventReport, AServerThatComesAfterTheAudienceSaysSo) {
+  pass(30, false);
+  second_.is_witness = false;
+  pass(1);
+  second_.is_witness = true;
+  pass(10);
+  report_.close();
+  EXPECT_FALSE(Chronicle::parse(report_.stored())->is_complete(true));
+}
+
+TEST_F(EventReport, ViewersWhoStayFromTheLastEventLeaveItComplete) {
+  pass(30, false);
+  pass(10);
+  EXPECT_TRUE(report_.is_complete(true));
+}
+
+TEST_F(EventReport, OfAPastEventIsCompleteOnlyIfTheServerSawItsEnd) {
+  second_.is_witness = false;
+  pass(10);
+  EXPECT_TRUE(report_.is_complete(true));
+  EXPECT_FALSE(Chronicle::parse(report_.stored())->is_complete(false));
+  report_.close();
+  EXPECT_TRUE(Chronicle::parse(report_.stored())->is_complete(false));
+}
+
+TEST_F(EventReport, ViewersTimeIncludesWhatWasPlayedWhileTheServerWasAway) {
+  pass(11);
+  pass(30, false);
+  pass(10);
+  EXPECT_EQ(all()["viewer_s"], 20 * 50);
 }
 
 TEST_F(EventReport, AfterARestartItHasWhatTheEdgesCountedMeanwhile) {

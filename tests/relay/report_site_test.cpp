@@ -118,6 +118,16 @@ TEST_F(Reports, OneThatComesFromAnotherServerGoesOnWithItsMinute) {
   EXPECT_EQ(usage().minutes, 0);
 }
 
+TEST_F(Reports, OneThatStaysForTheNextEventBeginsANewMinute) {
+  tell(1, 1, kStalls);
+  wait(1s);
+  tell(1, 1, "state=gone&before_ms=4000");
+  wait(8s);
+  tell(1, 1, kStalls + "&before_ms=0");
+  EXPECT_EQ(usage().minutes, 2);
+  EXPECT_EQ(usage().bad_minutes, 2);
+}
+
 TEST_F(Reports, APageInTheMeshOfAnEdgeIsSentThere) {
   site_.set_edges({{Address::v4(0xc0000207, 7800), 2, "https://paris.example.org/"}});
   const auto names_it = [&](const std::string& shard) {

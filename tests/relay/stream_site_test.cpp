@@ -439,6 +439,24 @@ TEST_F(HttpLadder, AResumedStreamKeepsItsRungOnlyUpToTheNextSwitchPoint) {
   EXPECT_EQ(open("max_height=360&from=102&was=high")->pieces, "1:102 1:103 2:104 2:106 ");
 }
 
+TEST_F(HttpStream, AtAnEdgeALargeKeyframeGoesToOneStreamAfterAnother) {
+  add({10});
+  site_.set_route({.base = kWholeStream});
+  site_.set_bandwidth(Rate::kbps(8000));
+  const std::array clients{open("", 1), open("", 2), open("", 3), open("", 4)};
+  const auto served = [&] {
+    return std::ranges::count_if(clients, [](const auto& each) { return each->segments.back() == 11; });
+  };
+  wait(StreamSite::kTick);
+
+  const Segment segment{.born = time(), .media = Bytes(188 * 300)};
+  site_.add(now_, Body::sign(kChannel, kKey, {.id = 11, .size = 188 * 300, .keyframe = true}, segment,
+                             {.stream_rate = Rate::kbps(1000)}));
+  EXPECT_EQ(served(), 2);
+  wait(StreamSite::kTick);
+  EXPECT_EQ(served(), 4);
+}
+
 TEST_F(HttpLadder, StreamsStepDownBeforeTheyFillAnEdge) {
   add(1, {100});
   add(2, {100});

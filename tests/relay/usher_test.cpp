@@ -52,15 +52,24 @@ class Ushered : public testing::Test {
 
 TEST_F(Ushered, ThoseWhoShareNothingHaveTheTopRungWhilePlacesAreFreeAndLeaveItFirst) {
   seat(60, 20'000);
-  seat(20, 0);
+  seat(40, 0);
   run_for(1min);
-  EXPECT_EQ(granted(1), 80);
+  EXPECT_EQ(granted(1), 100);
 
-  seat(54, 0, 2);
+  seat(40, 0, 2);
+  run_for(1min);
+  EXPECT_GT(granted(1, 20'000), 20);
+  EXPECT_EQ(granted(1, 0), 0);
+}
+
+// Each carrier takes a stream too.
+TEST_F(Ushered, FewCarriersServeThoseWithSmallScreens) {
+  seat(60, 20'000);
+  seat(50, 0, 2);
   run_for(1min);
   EXPECT_EQ(granted(1, 20'000), 60);
-  EXPECT_LT(granted(1, 0), 20);
   EXPECT_GT(carriers(2), 10);
+  EXPECT_LE(carriers(2), 50 / 2);
 }
 
 TEST_F(Ushered, AnAudienceThatIsShortOfUploadGetsALowBaseRung) {
@@ -79,9 +88,33 @@ TEST_F(Ushered, AnEmptyRungFillsOnlyAsFastAsItsTreesGrow) {
   EXPECT_EQ(granted(1), 200);
 }
 
-TEST_F(Ushered, UplinksThatFallTogetherEmptyTheTopRungAheadOfTheirEstimates) {
+// Without it, over 30 would fit.
+TEST_F(Ushered, TheTopRungLeavesAReserveOfUpload) {
   seat(60, 14'000);
   seat(60, 0, 2);
+  run_for(1min);
+  EXPECT_GT(granted(1), 15);
+  EXPECT_LT(granted(1), 30);
+}
+
+TEST_F(Ushered, ACrowdMovesOnlyAFewDownAtATimeAndTheWeakestFirst) {
+  seat(80, 16'000);
+  seat(20, 11'000);
+  run_for(61s);
+  ASSERT_EQ(granted(1), 100);
+
+  seat(150, 0, 2);
+  run_for(2s);
+  EXPECT_GE(granted(1), 100 - 17);
+  EXPECT_LT(granted(1, 11'000), 20);
+  EXPECT_EQ(granted(1, 16'000), 80);
+  run_for(30s);
+  EXPECT_LT(granted(1), 60);
+}
+
+TEST_F(Ushered, UplinksThatFallTogetherEmptyTheTopRungAheadOfTheirEstimates) {
+  seat(120, 16'000);
+  seat(120, 0, 2);
   run_for(1min);
   const auto before = granted(1);
   ASSERT_GT(before, 30);
@@ -111,6 +144,18 @@ TEST_F(Ushered, LatePiecesMoveViewersDownThoughTheCountIsAmple) {
   EXPECT_LT(granted(1), 70);
 }
 
+TEST_F(Ushered, ALateRungCallsNoMoreCarriers) {
+  seat(300, 20'000);
+  seat(24, 0, 2);
+  run_for(1min);
+  const auto before = carriers(2);
+  ASSERT_GT(before, 0);
+
+  for (Applicant& each : all_) each.ladder.late = each.ladder.watched == 2;
+  run_for(10s);
+  EXPECT_EQ(carriers(2), before);
+}
+
 TEST_F(Ushered, AnUplinkThatCannotAnswerARungDoesNotGetIt) {
   seat(50, 20'000);
   seat(1, 1500);
@@ -118,6 +163,18 @@ TEST_F(Ushered, AnUplinkThatCannotAnswerARungDoesNotGetIt) {
   run_for(1min);
   EXPECT_EQ(granted(2, 1500), 1);
   EXPECT_EQ(granted(3, 400), 1);
+}
+
+// A tab that has nobody to serve never finds how thin its uplink is.
+TEST_F(Ushered, AYoungUplinkThatCannotAnswerTheTopRungDoesNotClimbToIt) {
+  seat(100, 20'000);
+  run_for(1min);
+  seat(1, 2000);
+  all_.back().ladder.watched = all_.back().grant.watch = 2;
+  for (int second = 0; second < 30; ++second) {
+    run_for(1s);
+    ASSERT_EQ(granted(1, 2000), 0) << second;
+  }
 }
 
 TEST_F(Ushered, OpenHostsCarryTheRungOfCaptiveViewers) {

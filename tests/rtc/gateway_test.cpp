@@ -237,6 +237,29 @@ TEST_F(GatewayTest, ARecordCountsOnceAndOnlyAsItWasSealed) {
   EXPECT_EQ(gateway.channels(), 0);
 }
 
+TEST_F(GatewayTest, AChannelFollowsItsNatToAnotherPortButNotToAnotherHostOrACopy) {
+  const Address first = Address::v4(1, 1), second = Address::v4(1, 2), other_host = Address::v4(2, 1);
+  join(other_host);
+  Caller& housemate = join(Address::v4(1, 9));
+  Caller& caller = join(first);
+  const auto next_record = [&] {
+    const Bytes packet = data_packet(caller.tsn++, datagram);
+    SSL_write(caller.ssl.get(), packet.data(), static_cast<int>(packet.size()));
+    return caller.take_output();
+  };
+  EXPECT_EQ(inject(Address::v4(2, 2), next_record()), 0);
+  const Bytes record = next_record();
+  EXPECT_GT(inject(second, record), 0);
+  EXPECT_EQ(node.heard_from.back(), caller.as_browser());
+  EXPECT_EQ(inject(Address::v4(1, 3), record), 0);
+  EXPECT_GT(inject(second, next_record()), 0);
+  EXPECT_GT(inject(first, next_record()), 0);
+  EXPECT_GT(inject(second, next_record()), 0);
+  EXPECT_TRUE(is_served(housemate));
+  EXPECT_TRUE(is_served(connect(second)));
+  EXPECT_EQ(gateway.channels(), 3);
+}
+
 TEST_F(GatewayTest, OurLastFlightIsRepeatedIfItWasLost) {
   Caller& caller = callers.emplace(Address::v4(1, 1), Address::v4(1, 1)).first->second;
   DTLS_set_timer_cb(caller.ssl.get(), [](SSL*, unsigned) { return 200'000u; });

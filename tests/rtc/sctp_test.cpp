@@ -28,7 +28,7 @@ class SctpTest : public testing::Test {
   std::vector<TestChunk> sent;
   std::vector<Bytes> delivered;
   const Sctp::Send send = [this](ByteView packet) {
-    EXPECT_LE(packet.size(), kMaxSctpPacket);
+    EXPECT_LE(packet.size(), 1280 - 48 - 37);  // IPv6, UDP and DTLS.
     std::ranges::copy(chunks_of(packet), std::back_inserter(sent));
   };
 };

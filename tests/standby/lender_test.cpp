@@ -33,5 +33,22 @@ TEST(Lender, ABacklogShrinksAtTheCopyRateWhateverTheStreamTakes) {
   EXPECT_EQ(backlog_after(4s), 0);
 }
 
+TEST(Lender, ItHoldsCopiesBackFromANewPartnerForASecondAtMost) {
+  Shelf shelf{{}, {}};
+  shelf.add_published({.id = 1, .size = 1, .media = Bytes(1)});
+  for (const Duration held : {100ms, 5000ms}) {
+    Lender lender{LinkId{2}};
+    const Instant opened{1h};
+    Instant copied = kNever;
+    for (Instant now = opened; now < opened + 2s; now += 10ms) {
+      while (const auto output = lender.poll(now, shelf, std::nullopt, now < opened + held)) {
+        const auto* message = std::get_if<LinkMessage>(&*output);
+        if (message != nullptr && is_copy(message->bytes)) copied = now;
+      }
+    }
+    EXPECT_EQ(copied - opened, std::min<Duration>(held, 1s));
+  }
+}
+
 }  // namespace
 }  // namespace mixcast::standby

@@ -211,6 +211,14 @@ TEST(TwoDisks, AnOldLeaveThatARollbackOfEtcdBringsBackMustBeWrittenAgain) {
   EXPECT_TRUE(clearance.alone());
 }
 
+TEST(Clearance, ASegmentThatWaitsLongKeepsItsMedia) {
+  standby::Clearance clearance;
+  for (SegmentId id = 1; id <= 100; ++id) {
+    clearance.add(kStart + id * 1s, {.id = id, .media = Bytes(1 << 20)});
+    EXPECT_EQ(clearance.waiting().front().segment.media.empty(), id > 64);
+  }
+}
+
 TEST(TwoDisks, AWriteFromBeforeEtcdWasWipedDoesNotTakeALeaveBack) {
   Show show;
   show.start(kA);

@@ -71,6 +71,18 @@ TEST(Edges, HandNativeViewersOnWithoutAGlitch) {
   EXPECT_EQ(mesh.figure("clean_share"), 1);
 }
 
+TEST(Edges, NativeViewersKeepADeepBufferOnlyAmongPages) {
+  const auto play_ms = [](std::string_view classes) {
+    const std::string toml = edges(1, 6000, classes);
+    return Mesh({.viewers = 20, .bitrate_kbps = 1000, .toml = toml, .own_delays = true})
+        .figure("play_p50_ms");
+  };
+
+  EXPECT_GT(play_ms("audience.class = [{name = 'app', share = 0.7}, {share = 0.3, client = 'browser'}]"),
+            2000);
+  EXPECT_LT(play_ms({}), 1200);
+}
+
 // The furthest stall for a moment: see the limits in docs/edges.md.
 TEST(Edges, HandPhonesOnWithoutLosingASegment) {
   Mesh mesh = replacing_the_edge(kPhones);

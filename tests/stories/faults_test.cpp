@@ -15,6 +15,18 @@ TEST(Churn, EveryonePlaysOnWhenTheTopUploadersCrash) {
   EXPECT_TRUE(mesh.kept_promises());
 }
 
+// A relay that lacks a lane covers it with mixes of its others, so only the dead host's children are late.
+TEST(Churn, TheDeathOfRelaysMakesFewFramesLate) {
+  Mesh mesh(
+      {.viewers = 150,
+       .duration = 36s,
+       .toml = "event = [{at_s = 15, over_s = 14, action = 'crash', share = 0.12, pick = 'origin_fed'}]",
+       .own_delays = true});
+
+  EXPECT_TRUE(mesh.kept_promises());
+  EXPECT_LT(mesh.report().at("decode").at("settled").at("p99_ms"), 345);
+}
+
 TEST(Churn, EveryonePlaysOnWhenThoseNextToTheOriginLeave) {
   Mesh mesh({.toml = "event = [{at_s = 10, action = 'leave', share = 0.15, pick = 'origin_fed'}]"});
 

@@ -169,15 +169,12 @@ TEST_F(Pests, FalseDeadlinesDoNotSlowTheMesh) {
   known_issue([&] { EXPECT_LT(slowest_ms, 1.1 * in_peace_ms); });
 }
 
-// The story above is among the luckier ones. This looks for the first that is not.
 TEST_F(Pests, FalseDeadlinesDoubleTheSlowestDecodingOnNoSeed) {
-  double slowdown = 0;
-  for (std::uint64_t seed = 2; seed <= 8 && slowdown < 2; ++seed) {
+  for (std::uint64_t seed = 2; seed <= 8; ++seed) {
     const double slowest_ms = begin(Trick::kDeadlines, churn_beside(24), seed).figure("decode_p99_ms");
-    slowdown = slowest_ms / begin(Trick::kDeadlines, churn_beside(0), seed).figure("decode_p99_ms");
-    EXPECT_LT(slowdown, 4) << seed;
+    EXPECT_LT(slowest_ms, 2 * begin(Trick::kDeadlines, churn_beside(0), seed).figure("decode_p99_ms"))
+        << seed;
   }
-  known_issue([&] { EXPECT_LT(slowdown, 2); });
 }
 
 TEST_F(Pests, PacketsThatNobodyOrderedDoNotMakeOverTwentyNeighbors) {

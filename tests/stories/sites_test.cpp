@@ -34,5 +34,74 @@ TEST(Sites, AThinLineDropsTheSamePacketsOnAnyNumberOfThreads) {
   EXPECT_EQ(Json::diff(alone, guests_behind("line_download_kbps = 10000", 3)), Json::array());
 }
 
+TEST(Sites, AnOfficeTakesFewCopiesWhileItsDesksFail) {
+  Mesh mesh({.viewers = 50,
+             .duration = 55s,
+             .bitrate_kbps = 1000,
+             .toml = R"(
+    audience.initial_share = 0.4
+    audience.class = [{upload_kbps = [5000, 12000]},
+      {name = 'office', share = 0, nat = 'port_restricted', per_address = 99, lan = 'open', hairpin = true, access_ms = [1, 2], upload_kbps = [5e4, 9e4]}]
+    event = [{at_s = 2, over_s = 6, action = 'join', share = 0.6, pick = 'class:office'},
+      {at_s = 10, over_s = 14, action = 'crash', share = 0.12, pick = 'class:office'}])",
+             .own_delays = true});
+
+  EXPECT_TRUE(mesh.kept_promises());
+  EXPECT_LT(mesh.report()["sites"][0]["in"]["copies"], 3);
+  EXPECT_LT(mesh.report()["sites"][0]["out"]["copies"], 1);
+}
+
+// Thirty desks among twenty homes. The event has two edges.
+Mesh office_with(std::string_view desks, std::string_view events) {
+  static std::string toml;
+  toml = fmt::format(R"(
+    edges = {{count = 2, upload_kbps_per_viewer = 3000}}
+    origin.min_upload_kbps = 100000
+    audience.initial_share = 0.4
+    audience.class = [{{upload_kbps = [5000, 12000]}},
+      {{name = 'office', share = 0, nat = 'port_restricted', per_address = 99, access_ms = [1, 2], upload_kbps = [5e4, 9e4], download_kbps = [5e4, 9e4], {}}}]
+    event = [{{at_s = 3, over_s = 6, action = 'join', share = 0.6, pick = 'class:office'}}, {}])",
+                     desks, events);
+  return Mesh{{.viewers = 50, .duration = 70s, .bitrate_kbps = 1000, .toml = toml, .own_delays = true}};
+}
+
+constexpr std::string_view kDesksFail =
+    "{at_s = 20, over_s = 18, action = 'crash', share = 0.12, pick = 'class:office'}";
+constexpr std::string_view kBoxFails =
+    "{at_s = 20, action = 'edge_crash', pick = 'class:office', for_s = [10, 10]}";
+
+void expect_few_copies(Mesh mesh) {
+  EXPECT_TRUE(mesh.kept_promises());
+  EXPECT_LT(mesh.report()["sites"][0]["in"]["median_copies"], 3);
+  EXPECT_LT(mesh.report()["sites"][0]["out"]["median_copies"], 1);
+}
+
+TEST(Sites, NativeViewersTakeFewCopiesWhileTheirDesksFail) {
+  expect_few_copies(office_with("lan = 'open'", kDesksFail));
+}
+
+TEST(Sites, BrowsersTakeFewCopiesWhileTheirDesksFail) {
+  expect_few_copies(office_with("lan = 'open', client = 'browser'", kDesksFail));
+}
+
+TEST(Sites, NativeViewersOutlastTheirInHouseEdgeAndReturnToIt) {
+  expect_few_copies(office_with("lan = 'open', edge_upload_kbps = 1e6", kBoxFails));
+}
+
+TEST(Sites, BrowsersWithoutUdpOutlastTheirInHouseEdgeAndReturnToIt) {
+  expect_few_copies(
+      office_with("lan = 'open', edge_upload_kbps = 1e6, client = 'browser', udp = false", kBoxFails));
+}
+
+TEST(Sites, GuestsWhoCannotReachTheInHouseEdgeStartAtOnce) {
+  for (const std::string client : {"native", "browser"}) {
+    Mesh mesh =
+        office_with("lan = 'isolated', edge_upload_kbps = 1e6, client = '" + client + "'", kDesksFail);
+
+    EXPECT_TRUE(mesh.kept_promises());
+    EXPECT_LT(mesh.figure("start_p99_ms"), 2000);
+  }
+}
+
 }  // namespace
 }  // namespace mixcast::lab

@@ -35,6 +35,17 @@ void expect_step_down_without_skip(const std::string& toml, Duration duration) {
   EXPECT_EQ(last_switch["skipped"], 0) << toml;
 }
 
+// A page that starts in the top rung would otherwise step down when its viewer takes over.
+TEST(StepDown, NoneIsNeededToJoinTheMeshOfAnEdgeThatStreamsTheTopRung) {
+  const int viewer = first_viewer(Scenario{.edges = {.count = 1}}) - first_viewer(Scenario{});
+  const Traces traces{viewer + 1};
+  const std::string toml = narrowing("browser", 30s);
+  std::ignore = Mesh({.viewers = 1, .duration = 20s, .toml = toml, .options = traces.options()}).report();
+
+  EXPECT_FALSE(traces.times(viewer, "play.began").empty());
+  EXPECT_TRUE(traces.times(viewer, "play.switched").empty());
+}
+
 TEST(StepDown, KeepsTheLinkToTheEdge) {
   for (const char* client : {"native", "browser"}) {
     const std::string toml = narrowing(client, 30s);

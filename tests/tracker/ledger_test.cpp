@@ -228,6 +228,19 @@ TEST_F(Accounts, AGangWithAThirdOfTheSitesKeepsOnlyItsBestRootWhileOthersStarve)
   EXPECT_FALSE(verdict_to_origin(1000).insider);
 }
 
+// Once it has got in, one lane's reach may still dip while that lane changes its root.
+TEST_F(Accounts, ACrowdThatStarvedSomePeriodsAgoIsNoFamine) {
+  for (int member = 1000; member < 1080; ++member) statements_[member].sources.fill({id(9), path_tag(id(1))});
+  roots();
+  run_for(kPeriod);
+  roots(500);
+  for (int period = 0; period < 4; ++period) {
+    run_for(kPeriod);
+    roots();
+  }
+  EXPECT_FALSE(ledger_.hear_origin(now_, {}, {.dealings = {{id(1000)}}}, kPeriod).peers.at(0).insider);
+}
+
 // All who had played were insiders, so a restarted origin believed no bid and kept its first callers as
 // roots.
 TEST_F(Accounts, AFamineEndsWithAnOutageOfTheOrigin) {

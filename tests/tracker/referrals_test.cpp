@@ -114,6 +114,22 @@ TEST_F(Referrals, ViewersLeaveAnEdgeThatIgnoresItsRevocation) {
   EXPECT_EQ(viewers_at(good), 10);
 }
 
+TEST_F(Referrals, AViewerThatMovesIsCountedAtOneShard) {
+  add_edge("first");
+  join(4);
+  const Address second = add_edge("second");
+  // As when an office is gathered in one shard.
+  Host& first = edges_.front().shard;
+  world_.call(first, [&](Instant now) {
+    first.tracker->set_room(0, {second});
+    first.tracker->refer_all(now);
+  });
+  run_for(500ms);
+  ASSERT_EQ(viewers_at(second), 4);
+  EXPECT_EQ(edges_.back().shard.tracker->headcount().viewers(), 4);
+  EXPECT_EQ(first.tracker->headcount().viewers(), 0);
+}
+
 TEST_F(Referrals, ViewersStayAtTheirEdgeWhileTheLinksTrackerIsDown) {
   add_edge("good");
   join(10);

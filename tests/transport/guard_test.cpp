@@ -63,6 +63,24 @@ TEST(Guard, ASmallPartOfABusyLineIsLeftAlone) {
               0.99);
 }
 
+TEST(Guard, AStreamThatLeavesTcpItsHalfAnywayLosesNothing) {
+  for (const Duration buffer : {25ms, 60ms, 200ms}) {
+    const Bottleneck::Shares shares = beside_upload(
+        {.line = Rate::kbps(6000), .buffer = buffer, .stream = Rate::kbps(2600), .jitter = 1ms});
+    EXPECT_GT(shares.stream_passed, 0.99) << buffer / 1ms;
+    EXPECT_GT(shares.tcp_of_line, 0.5) << buffer / 1ms;
+  }
+}
+
+TEST(Guard, TwoLinksFromOneHostHaveRoomOnlyTogether) {
+  OverflowDetector detector;
+  for (Instant frame{1h}; frame < Instant{1h + 10s}; frame += 200ms) {
+    for (int i = 0; i < 30; ++i) detector.note_arrival(frame + i * 2ms, i * 2ms, true, false);
+  }
+  EXPECT_TRUE(detector.has_room());
+  EXPECT_FALSE(detector.has_room(detector.mean()));
+}
+
 TEST(Guard, ALossyRadioWithJitterIsNoCongestion) {
   for (const int links : {1, 6}) {
     for (const Duration jitter : {0ms, 3ms, 6ms}) {
@@ -74,6 +92,18 @@ TEST(Guard, ALossyRadioWithJitterIsNoCongestion) {
                        .jitter = jitter}};
       EXPECT_GT(path.run_for(120s).stream_passed, 0.99);
     }
+  }
+}
+
+TEST(Guard, KeyframesThatQueueOnANarrowLossyLineAreNoCongestion) {
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    Bottleneck path{{.line = Rate::kbps(3300),
+                     .buffer = 1s,
+                     .stream = Rate::kbps(2700),
+                     .loss = 0.02,
+                     .jitter = 1ms,
+                     .seed = seed}};
+    EXPECT_GT(path.run_for(120s).stream_passed, 0.99) << seed;
   }
 }
 

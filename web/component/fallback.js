@@ -7,6 +7,7 @@ const PROOF_MS = { least: 2000, most: 60_000 }; // For which mixcast must play a
 const RELAPSE_MS = 60_000;
 const RETRY_MS = 2000;
 const STILL_MS = 1500;
+const TAIL_MS = { packager: 6000, unknown: 20_000 }; // By which the site's playlist, and its player, are behind an End.
 
 /**
  * @typedef {{state: string, paused: boolean, muted: boolean, volume: number, isInShare?: boolean}} Report The frame's.
@@ -25,6 +26,7 @@ export class Fallback {
   #need = { isThere: false, since: 0 };
   #proofMs = PROOF_MS.least;
   #leftAt = -Infinity;
+  #endsAt = Infinity;
   #progress = { time: 0, at: -Infinity };
 
   /** @param {ParentNode} parent */
@@ -66,7 +68,9 @@ export class Fallback {
     const now = performance.now();
     const isLeftOut = frame.isInShare === false;
     const lacksPicture = !NO_NEED.includes(frame.state) && (this.isShown || !frame.paused);
-    const isNeeded = lacksPicture || (isLeftOut && (frame.state === "live" || (frame.state === "ended" && this.isShown)));
+    if (frame.state !== "ended") this.#endsAt = Infinity;
+    else if (this.#endsAt === Infinity) this.#endsAt = now + this.#behindMs() + TAIL_MS.packager;
+    const isNeeded = lacksPicture || (isLeftOut && (frame.state === "live" || (frame.state === "ended" && this.isShown && now < this.#endsAt)));
     if (isNeeded !== this.#need.isThere) this.#need = { isThere: isNeeded, since: now };
     this.#hasPlayed ||= frame.state === "live";
     if (this.video.currentTime !== this.#progress.time) this.#progress = { time: this.video.currentTime, at: now };
@@ -77,6 +81,12 @@ export class Fallback {
     if (isNeeded && !this.#isOpen && this.#url && now > this.#opensAt && (isLeftOut || waitedMs > PATIENCE_MS[this.#hasPlayed ? "later" : "atStart"])) this.#open(Hls);
     // A playlist that has ended is an earlier show's.
     if (this.#isOpen && !this.isShown && this.video.readyState >= this.video.HAVE_FUTURE_DATA) this.video.duration === Infinity ? this.#show(frame) : this.#retry();
+  }
+
+  #behindMs() {
+    const { seekable, currentTime } = this.video;
+    const behindS = seekable.length > 0 ? seekable.end(seekable.length - 1) - currentTime : NaN;
+    return Number.isFinite(behindS) ? 1000 * behindS : TAIL_MS.unknown;
   }
 
   /** @param {EngineClass | undefined} Hls */

@@ -1,5 +1,5 @@
 // What src/base/crypto calls in libsodium and Nettle, under the same names, so that it compiles unchanged.
-// libsodium's own WebAssembly build does all of it but AES-GCM, which that build lacks.
+// libsodium's own WebAssembly build does all of it but AES-GCM, which that build lacks. Only links to native hosts use that.
 
 import { gcm } from "@noble/ciphers/aes.js";
 import loadSodium from "libsodium-sumo";
@@ -36,6 +36,19 @@ export async function loadLibraries(bytes) {
     return result;
   };
   const cipher = (key, nonce, data, size) => gcm(bytes(key, KEY), bytes(nonce, NONCE), bytes(data, size));
+  // As call(), in place and with fewer steps, since it runs for every datagram between browsers. Returns where the box is.
+  const [keyAt, nonceAt, dataAt] = [scratch, scratch + KEY, scratch + KEY + NONCE];
+  /** @type {(key: number, nonce: number, data: number, dataSize: bigint, box: number, size: bigint) => number} */
+  const stage = (key, nonce, data, dataSize, box, size) => {
+    const boxAt = (dataAt + Number(dataSize) + 15) & ~15;
+    sodium.HEAPU8.set(bytes(key, KEY), keyAt);
+    sodium.HEAPU8.set(bytes(nonce, NONCE), nonceAt);
+    sodium.HEAPU8.set(bytes(data, dataSize), dataAt);
+    sodium.HEAPU8.set(bytes(box, size), boxAt);
+    return boxAt;
+  };
+  /** @type {(from: number, size: number, to: number) => void} */
+  const takeBack = (from, size, to) => bytes(to, size).set(sodium.HEAPU8.subarray(from, from + size));
 
   return {
     sodium_init: () => 0,
@@ -51,6 +64,19 @@ export async function loadLibraries(bytes) {
       call("crypto_sign_verify_detached", read(signature, SIGNATURE), read(data, size), Number(size), 0, read(key, KEY)),
     crypto_scalarmult_base: (out, secret) => call("crypto_scalarmult_base", written(out, KEY), read(secret, KEY)),
     crypto_scalarmult: (out, secret, point) => call("crypto_scalarmult", written(out, KEY), read(secret, KEY), read(point, KEY)),
+
+    crypto_aead_chacha20poly1305_ietf_encrypt(out, _outSize, plain, size, data, dataSize, _secretNonce, nonce, key) {
+      const at = stage(key, nonce, data, dataSize, plain, size);
+      sodium._crypto_aead_chacha20poly1305_ietf_encrypt(at, 0, at, Number(size), 0, dataAt, Number(dataSize), 0, 0, nonceAt, keyAt);
+      takeBack(at, Number(size) + TAG, out);
+      return 0;
+    },
+    crypto_aead_chacha20poly1305_ietf_decrypt(out, _outSize, _secretNonce, box, size, data, dataSize, nonce, key) {
+      const at = stage(key, nonce, data, dataSize, box, size);
+      const result = sodium._crypto_aead_chacha20poly1305_ietf_decrypt(at, 0, 0, at, Number(size), 0, dataAt, Number(dataSize), 0, nonceAt, keyAt);
+      if (result === 0) takeBack(at, Number(size) - TAG, out);
+      return result;
+    },
 
     crypto_aead_aes256gcm_is_available: () => 1,
     crypto_aead_aes256gcm_encrypt(out, _outSize, plain, size, data, dataSize, _secretNonce, nonce, key) {

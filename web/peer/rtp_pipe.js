@@ -9,12 +9,17 @@ const ENCODING_MS = 100; // An encoder that is not yet running drops what it is 
 const silence = new Float32Array(FRAME.samples * FRAMES_AT_ONCE);
 
 /**
+ * Chromium never ends the stream of a connection that has closed, and keeps it for as long as a read waits.
  * @param {ReadableStream<RTCEncodedAudioFrame>} readable
  * @param {(frame: RTCEncodedAudioFrame) => void} take
+ * @returns {() => void} Stops the reading.
  */
-export async function eachFrame(readable, take) {
+export function eachFrame(readable, take) {
   const reader = readable.getReader();
-  for (let frame; (frame = (await reader.read().catch(() => null))?.value); ) take(frame);
+  (async () => {
+    for (let frame; (frame = (await reader.read().catch(() => null))?.value); ) take(frame);
+  })();
+  return () => void reader.cancel().catch(() => {});
 }
 
 export class RtpSender {
@@ -26,6 +31,7 @@ export class RtpSender {
   #time = 0;
   #blanks;
   #outgoing;
+  #stopReading;
 
   /**
    * @param {WritableStream<AudioData>} blanks
@@ -34,7 +40,7 @@ export class RtpSender {
   constructor(blanks, { readable, writable }) {
     this.#blanks = blanks.getWriter();
     this.#outgoing = writable.getWriter();
-    eachFrame(readable, (frame) => {
+    this.#stopReading = eachFrame(readable, (frame) => {
       this.#owed = Math.max(this.#owed - 1, 0);
       if (this.#stock.length < 2 * STOCK.most) this.#stock.push(frame);
     });
@@ -53,6 +59,7 @@ export class RtpSender {
 
   close() {
     this.#blanks.close().catch(() => {});
+    this.#stopReading();
     this.#stock = [];
   }
 

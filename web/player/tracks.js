@@ -7,7 +7,9 @@ import { MOST_SLACK_MS } from "./slack.js";
 const DECODE_AHEAD_MS = 100;
 const CANVAS_TO_SCREEN_MS = 20; // A refresh, and the wait for it.
 const MAX_DECODE_MS = 100;
-const MAX_UNDECODED = 15; // Beyond this the machine is too slow, and drops what is left at each keyframe.
+// A machine whose decoder has over so many pictures before it, for so long, is too slow, and drops what is left at each keyframe.
+// A thread that was held up leaves such a backlog too, but the decoder works it off at once, unless it has over `most`.
+const BACKLOG = { pictures: 15, ms: 500, most: 60 };
 const MOST_UNSEEN = 600; // Pictures. Without a keyframe among so many, they are decoded after all.
 const TIMESTAMP_ERROR_US = 500; // Safari's are at times off by one.
 const FORGOTTEN_US = 1e6; // A picture that the decoder has passed by so much will not come. Safari may put them out of order.
@@ -35,6 +37,7 @@ export class PictureTrack {
   #decoding = new Map(); // By timestamp.
   #decoded = [];
   #decodeMs = 5;
+  #behindSince = Infinity;
   #owed = { pictures: 0, since: Infinity }; // Since the decoder's last output.
   #spentPts = -Infinity; // The latest of a picture that was drawn or is repeated. Pictures come out of order.
   shownAt = -Infinity;
@@ -81,7 +84,9 @@ export class PictureTrack {
   }
 
   #decode(now, { pts, dts, key, codec, sequence, data, arrived, bornAt }) {
-    if (codec && this.#decoder.decodeQueueSize > MAX_UNDECODED) this.#dropUndecoded();
+    const backlog = this.#decoder.decodeQueueSize;
+    this.#behindSince = backlog > BACKLOG.pictures ? Math.min(this.#behindSince, now) : Infinity;
+    if (codec && (now - this.#behindSince > BACKLOG.ms || backlog > BACKLOG.most)) this.#dropUndecoded();
     if (codec && sequence !== this.#sequence) this.#configure(codec, sequence);
     if (!this.#sequence) return;
     const timestamp = Math.round(pts * 1000);

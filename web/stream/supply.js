@@ -10,7 +10,7 @@ import { verifierFor } from "./verifier.js";
 
 /**
  * @typedef {{name?: string, maxHeight?: number, hidden?: boolean}} Wish As RungWish in src/protocol/mesh/viewer_types.h.
- * @typedef {{state: string, connected?: boolean, playsStreamed?: boolean, edgeIsLost?: boolean, isStuck?: boolean, lineIsFull?: boolean, ceiling?: number, unheardMs?: number, neighbors?: number, rungs?: {name: string, height: number}[]}} Status A viewer's, as peer.js has it.
+ * @typedef {{state: string, connected?: boolean, playsStreamed?: boolean, edgeIsLost?: boolean, isStuck?: boolean, lineIsFull?: boolean, inHandMs?: number, needs?: number, ceiling?: number, unheardMs?: number, neighbors?: number, rungs?: {name: string, height: number}[]}} Status A viewer's, as peer.js has it.
  * @typedef {Uint8Array & {id: bigint, keyframe: boolean, rung?: number, audioOnly?: boolean, ageMs: number, sentMs: number}} Labeled
  * @typedef {EventTarget & {openVideo(): ReadableStream<Labeled>, takeWhole(rung: number, whole: Uint8Array): void, setDelay(leastMs: number, mostMs: number): void, status: Status}} Peer
  */
@@ -60,6 +60,7 @@ export class Supply {
   #peer = null;
   #turn = 0; // Of follow(). The page may come back to a viewer, and two readers would end each other's streams for ever.
   #isClosed = false;
+  #knowsInside = false; // Of an edge inside its own network.
 
   /**
    * @param {{id: string, channel: number[], options: URLSearchParams}} link
@@ -179,7 +180,7 @@ export class Supply {
     if (this.#peer && mesh.rungs && names !== this.#viewersLadder) rules.tellLadder("handleViewerLadder", mesh.rungs);
     this.#viewersLadder = names;
     const flags = [mesh.connected, mesh.neighbors, mesh.playsStreamed, mesh.isStuck, mesh.lineIsFull, mesh.edgeIsLost];
-    const verdict = rules.tell("steer", 1 + STATES.indexOf(mesh.state), mesh.unheardMs, mesh.ceiling ?? 0, ...flags.map(Boolean));
+    const verdict = rules.tell("steer", 1 + STATES.indexOf(mesh.state), mesh.unheardMs, mesh.ceiling ?? 0, ...flags.map(Boolean), mesh.inHandMs ?? 0, mesh.needs ?? 0);
     if (this.#peer && !this.#is("hasViewer")) [this.#peer, this.#turn] = [null, this.#turn + 1];
     const [leastMs, mostMs] = [false, true].map((most) => rules.ask("viewersDelay", most));
     if (mostMs) this.#peer?.setDelay(leastMs, mostMs);
@@ -220,12 +221,21 @@ export class Supply {
     for (const site of sitesIn(sites)) if (!this.#sites.includes(site) && this.#rules.tell("addEdge")) this.#sites.push(site);
   }
 
+  /** @param {unknown} sites */
+  #addInside(sites) {
+    this.#add(sites);
+    for (const site of sitesIn(sites).filter((each) => this.#sites.includes(each))) {
+      this.#knowsInside = true;
+      this.#rules.tell("preferEdge", this.#sites.indexOf(site));
+    }
+  }
+
   /** @type {(site: string, options: string) => Connection} */
   #connect(site, options) {
     const { id, channel } = this.#link;
     const ticket = this.#link.options.get("ticket");
     const query = ticket ? `${options}&ticket=${encodeURIComponent(ticket)}` : options; // URLSearchParams would escape its "~".
-    return new Connection(`${site}stream/${id}`, `${query}&reports=1`, verifierFor(Uint8Array.from(channel)));
+    return new Connection(`${site}stream/${id}`, `${query}&reports=1${this.#knowsInside ? "" : "&inside=1"}`, verifierFor(Uint8Array.from(channel)));
   }
 
   /** @type {(onChange: () => void) => import("./rules.js").Driver} */
@@ -255,6 +265,7 @@ export class Supply {
     this.#connections.set(request, connection);
     const refusal = await connection.read(this.#listenerFor(request, site));
     this.#add(refusal.edges);
+    this.#addInside(refusal.inside);
     this.#rules.tell("handleClosed", request, ...refusalOf(refusal));
   }
 
@@ -266,9 +277,10 @@ export class Supply {
         this.site = site;
         rules.tell("handleClock", request, eventMs);
       },
-      onRoute: ({ trackers, edges, delay_ms }) => {
+      onRoute: ({ trackers, edges, inside, delay_ms }) => {
         this.#trackers = matching(trackers, /^[\da-f.:[\]]+:\d+$/i).slice(0, 16);
         this.#add(edges);
+        this.#addInside(inside);
         rules.tell("handleRoute", request, Number(delay_ms), this.#trackers.length > 0);
       },
       onLadder: ({ rungs, base }) => rules.tellLadder("handleLadder", (this.#ladder = rungs), request, base),

@@ -31,9 +31,18 @@ void Streams::add_edge(Supply& supply, const Address& edge) {
   if (std::ranges::count(edges_, edge) == 0 && supply.add_edge()) edges_.push_back(edge);
 }
 
+void Streams::add_inside(Instant now, Supply& supply, const std::vector<std::string>& urls) {
+  for (const std::string& url : urls) {
+    add_edge(supply, server_of(url));
+    knows_inside_ = true;
+    supply.prefer_edge(now, std::ranges::find(edges_, server_of(url)) - edges_.begin());
+  }
+}
+
 void Streams::open(Instant now, RequestId request, delivery::EdgeId edge, std::string_view options) {
   MIXCAST_TRACE("page.stream_requested", {"request", request}, {"address", edges_[edge]}, {"query", options});
-  const std::string target = fmt::format("/stream/{}?{}{}", to_hex(channel_.id), options, more_options_);
+  const std::string target = fmt::format("/stream/{}?{}{}{}", to_hex(channel_.id), options, more_options_,
+                                         knows_inside_ ? "" : "&inside=1");
   connections_[request] = {edges_[edge], client_.get(now, edges_[edge], target)};
 }
 
@@ -82,7 +91,7 @@ void Streams::handle_message(Instant now, Supply& supply, RequestId request, Byt
   } else if (type != Message::kHead || number != 200) {
     MIXCAST_TRACE("page.stream_failed", {"request", request}, {"status", number});
     const delivery::Refusal absent{Reason::kAbsent};
-    supply.handle_closed(now, request, number == 404 ? absent : read_refusal(supply, rest));
+    supply.handle_closed(now, request, number == 404 ? absent : read_refusal(now, supply, rest));
   }
 }
 
@@ -96,7 +105,7 @@ void Streams::handle_frame(Instant now, Supply& supply, RequestId request, ByteV
   }
   if (type == FrameType::kRoute) handle_route(now, supply, request, payload);
   if (type == FrameType::kLadder) handle_ladder(now, supply, request, payload);
-  if (type == FrameType::kLeave) supply.handle_leave(now, request, read_refusal(supply, payload));
+  if (type == FrameType::kLeave) supply.handle_leave(now, request, read_refusal(now, supply, payload));
   if (type != FrameType::kSegment && type != FrameType::kPiece) return;
   const Rung rung = type == FrameType::kPiece ? in.u8() : kWholeStream;
   const auto body = Body::read(channel_.in(rung), in);
@@ -107,6 +116,7 @@ void Streams::handle_frame(Instant now, Supply& supply, RequestId request, ByteV
 void Streams::handle_route(Instant now, Supply& supply, RequestId request, ByteView text) {
   const auto route = object_in(text);
   for (const auto& url : route["edges"]) add_edge(supply, server_of(url.get<std::string>()));
+  add_inside(now, supply, route.value("inside", std::vector<std::string>{}));
   trackers_.clear();
   for (const auto& shard : route["trackers"]) trackers_.push_back(*Address::parse(shard.get<std::string>()));
   supply.handle_route(now, request, route.value("delay_ms", 0) * 1ms, !trackers_.empty());
@@ -124,11 +134,12 @@ void Streams::handle_ladder(Instant now, Supply& supply, RequestId request, Byte
   supply.handle_ladder(now, request, std::move(offers), ladder["base"]);
 }
 
-delivery::Refusal Streams::read_refusal(Supply& supply, ByteView text) {
+delivery::Refusal Streams::read_refusal(Instant now, Supply& supply, ByteView text) {
   if (text.empty()) return {};
   const auto refusal = object_in(text);
   for (const std::string& url : refusal.value("edges", std::vector<std::string>{}))
     add_edge(supply, server_of(url));
+  add_inside(now, supply, refusal.value("inside", std::vector<std::string>{}));
   return {reason_named(refusal.value("reason", "")), refusal.value("retry_ms", 0) * 1ms};
 }
 

@@ -48,7 +48,8 @@ class Streams {
   void handle_frame(Instant now, delivery::Supply& supply, delivery::RequestId request, ByteView frame);
   void handle_route(Instant now, delivery::Supply& supply, delivery::RequestId request, ByteView text);
   void handle_ladder(Instant now, delivery::Supply& supply, delivery::RequestId request, ByteView text);
-  delivery::Refusal read_refusal(delivery::Supply& supply, ByteView text);
+  delivery::Refusal read_refusal(Instant now, delivery::Supply& supply, ByteView text);
+  void add_inside(Instant now, delivery::Supply& supply, const std::vector<std::string>& urls);
 
   Client& client_;
   Channel channel_;
@@ -57,6 +58,7 @@ class Streams {
   std::vector<Address> edges_;
   std::map<delivery::RequestId, Connection> connections_;
   std::vector<Address> trackers_;
+  bool knows_inside_ = false;
   Ladder ladder_;
   std::optional<Address> site_;
 };

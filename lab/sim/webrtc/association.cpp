@@ -7,7 +7,7 @@ namespace {
 
 // Of a message, in one of Chromium's packets and in one of ours.
 constexpr std::size_t kBrowserPayload = 1160;
-constexpr std::size_t kNativePayload = kMaxDatagram - kSctpOverhead;
+constexpr std::size_t kNativePayload = 1164;
 constexpr std::size_t kSackBytes = 16;
 constexpr std::size_t kRunBytes = 4;
 constexpr int kSctpHeaders = 28;

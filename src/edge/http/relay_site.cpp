@@ -23,6 +23,7 @@ struct RelaySite::Site {
   StreamSite& stream = page.stream();
   std::atomic<std::uint16_t> past_port = 0;
   bool is_closed = false;
+  std::optional<std::vector<Subnet>> serves_only;
   std::mutex stats_mutex;
   SiteStats stats;
   std::atomic<bool> has_past = false;
@@ -37,6 +38,8 @@ struct RelaySite::Site {
   }
 
   http::Response route(const http::Request& request) {
+    if (serves_only && !tracking::is_in_house(*serves_only, request.from))
+      return {.status = 403, .body = "this server is only for its own network\n", .cache = "no-store"};
     if (is_closed && !request.path.starts_with(StreamSite::kRoot))
       return {.status = 503, .body = "this server is stopping\n"};
     if (request.path.starts_with(NetSite::kRoot)) return net.respond(host_now(), request.path);
@@ -153,6 +156,10 @@ void RelaySite::set_other_edges(const std::vector<Address>& edges) {
 
 void RelaySite::set_route(const StreamSite::Route& route) {
   server_->http().post([site = site_, route] { site->page.set_route(route); });
+}
+
+void RelaySite::serve_only(const std::vector<Subnet>& networks) {
+  server_->http().post([site = site_, networks] { site->serves_only = networks; });
 }
 
 void RelaySite::describe(const PageDetails& details, int viewers) {

@@ -25,6 +25,8 @@ class RelaySite {
   // A shard of each. They tell whether the event goes on while this server has no video.
   void set_other_edges(const std::vector<Address>& edges);
   void set_route(const StreamSite::Route& route);
+  // For an in-house edge: these networks, and private addresses.
+  void serve_only(const std::vector<Subnet>& networks);
   // For event.json. `viewers` are those of the whole event.
   void describe(const PageDetails& details, int viewers);
   // HTTP streams are told to leave, and none is opened until resume().

@@ -116,9 +116,10 @@ http::Response ReportSite::respond(Instant now, EventTime wall_clock, const http
   if (told->serial < page.serial) return refusal(409, "a later report has come");
   // Until a page has an answer, it tells the same counts again, with what has been added.
   if (std::exchange(page.serial, told->serial) != told->serial) page.account.booked = {};
-  // One that comes from another server is in the middle of a minute, which is counted there.
-  if (!page.account.standing && told->before > 0s) {
-    page.account.left_of_minute = 1min - told->before % 1min;
+  // One that comes from another server is in the middle of a minute, which is counted there. One that has
+  // stayed from the last event is not.
+  if (!page.account.standing) {
+    page.account.left_of_minute = told->before > 0s ? 1min - told->before % 1min : Duration{};
     page.account.minute_is_bad = told->clean < told->before % 1min;
   }
   told->report.on_time = on_time_of(now, page, told->report.viewing);

@@ -17,7 +17,12 @@ Cursor Cursor::awaiting(SegmentId next, Rung rung) {
 Cursor Cursor::joining(const Window& window, EventTime time, Duration most_age) {
   Cursor cursor{window.start(time, most_age)};
   cursor.earliest_ = time - kOldestStart;
+  cursor.most_age_ = most_age;
   return cursor;
+}
+
+void Cursor::begin_at(const Window& window, EventTime time) {
+  if (most_age_ && !rung_) *this = joining(window, time, *most_age_);
 }
 
 const Window::Entry* Cursor::take(Instant now, const Windows& windows, Rung wanted) {
@@ -30,6 +35,13 @@ const Window::Entry* Cursor::take(Instant now, const Windows& windows, Rung want
   next_ = entry->end;
   rung_ = entry->body->rung();
   return entry;
+}
+
+std::int64_t Cursor::backlog(Instant now, const Windows& windows, Rung wanted) const {
+  std::int64_t bytes = 0;
+  for (Cursor ahead = *this; const Window::Entry* entry = ahead.take(now, windows, wanted);)
+    bytes += entry->body->size();
+  return bytes;
 }
 
 const Window::Entry* Cursor::peek(Instant now, const Windows& windows, Rung wanted) const {

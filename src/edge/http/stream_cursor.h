@@ -19,8 +19,12 @@ class Cursor {
   // The same if that very segment comes. If a later one does, it begins with a keyframe.
   [[nodiscard]] static Cursor awaiting(SegmentId next, Rung rung);
 
+  // A joiner that has had to wait begins as if it came now, or it would play so much later.
+  void begin_at(const Window& window, EventTime time);
   // What to send next, on the way to the `wanted` rung. Null if nothing is due.
   [[nodiscard]] const Window::Entry* take(Instant now, const Windows& windows, Rung wanted);
+  // The bytes of all that is due.
+  [[nodiscard]] std::int64_t backlog(Instant now, const Windows& windows, Rung wanted) const;
 
  private:
   [[nodiscard]] const Window::Entry* peek(Instant now, const Windows& windows, Rung wanted) const;
@@ -28,6 +32,7 @@ class Cursor {
   SegmentId next_;
   std::optional<Rung> rung_;
   EventTime earliest_ = EventTime::min();  // For its first keyframe.
+  std::optional<Duration> most_age_;       // A joiner's.
   bool awaits_ = false;
 };
 

@@ -2,9 +2,11 @@
 
 #include "base/fair_share.h"
 #include "edge/http/feed_watch.h"
+#include "edge/http/stream_backlogs.h"
 #include "edge/http/stream_cursor.h"
 #include "edge/http/stream_rungs.h"
 #include "edge/tracker/door.h"
+#include "edge/tracker/in_house.h"
 #include "platform/http/message.h"
 #include "platform/os/system.h"
 #include "protocol/ticket/jwt.h"
@@ -25,6 +27,7 @@ class StreamSite {
     std::optional<Rung> base;           // Of those shards. By default the origin's.
     std::vector<std::string> partners;  // An origin's. Streams are told of them after the edges.
     bool unlisted = false;  // An edge that no tracker has answered yet, so that it may not know of others.
+    tracking::InHouseList in_house;
   };
   struct Stats {
     int streams = 0;
@@ -73,6 +76,7 @@ class StreamSite {
 
  private:
   struct Client {
+    Address address;
     Address site;
     Instant opened;
     stream::Rungs::Wish wish;
@@ -84,7 +88,8 @@ class StreamSite {
     bool tracked = false;
     bool reports = false;
     bool confined = false;
-    bool resumes = false;
+    stream::Backlogs::Need need{};
+    bool is_live = false;  // Its backlog has gone out.
     std::weak_ptr<http::Stream> stream;
   };
   using ClientId = std::uint64_t;  // A secret of the client, with which it changes its rung.
@@ -103,13 +108,13 @@ class StreamSite {
   [[nodiscard]] tl::expected<void, http::Response> check_ticket(Instant now, EventTime wall_clock,
                                                                 const http::Request& request, Client& client);
   [[nodiscard]] tracking::Door::Standing hold_seat(Instant now, const Client& client);
-  void follow_line(Instant now);
-  [[nodiscard]] Rate line_share() const { return std::max(bandwidth_, to_resume_); }
   [[nodiscard]] bool make_room(const Client& newcomer);
-  [[nodiscard]] double backlog_kbps(Instant now) const;
   void open(ClientId id, const std::weak_ptr<http::Stream>& stream);
   void forget(ClientId id);
-  void send_video(Instant now, Client& client);
+  // Whether something was due.
+  bool send_next(Instant now, ClientId id, Client& client);
+  void send_video(Instant now, ClientId id, Client& client);
+  void send_backlogs(Instant now);
   void send(const Client& client, const stream::Frame& frame);
   void send_to_all(const stream::Frame& frame);
   void dismiss(ClientId id, const http::Response& why);
@@ -118,8 +123,9 @@ class StreamSite {
   [[nodiscard]] std::vector<std::string> other_servers() const;
   [[nodiscard]] tl::expected<stream::Cursor, http::Response> read_cursor(
       Instant now, const http::Request& request, const stream::Rungs::Wish& wish) const;
-  [[nodiscard]] stream::Frame route_frame();
-  [[nodiscard]] http::Response refusal(int status, std::string_view reason, std::string_view message) const;
+  [[nodiscard]] stream::Frame route_frame(const Client& client);
+  [[nodiscard]] http::Response refusal(int status, std::string_view reason, std::string_view message,
+                                       const std::vector<std::string>& inside = {}) const;
   [[nodiscard]] http::Response refusal(ticket::Flaw flaw) const {
     return refusal(403, "ticket", reason_for(flaw));
   }
@@ -139,11 +145,10 @@ class StreamSite {
   std::optional<EventState> event_;
   Route route_;
   std::size_t routed_ = 0;
+  std::size_t sent_inside_ = 0;
   Rate bandwidth_;
   Rate for_confined_;
   Rate to_resume_;
-  double backlog_kbps_ = 0;
-  Instant backlog_at_ = kLongAgo;
   stream::Rungs rungs_;
   stream::Windows windows_;
   std::array<int, kMaxRungs + 1> streams_{};  // By rung.
@@ -157,10 +162,8 @@ class StreamSite {
   FairRate ticket_checks_{5000, 100ms, 1000};  // They take a third of a core at most.
   FairRate backlogs_{1, 3s};  // In bytes. Otherwise a client that kept starting would draw many streams.
   Stats stats_;
-  struct {
-    std::int64_t waiting = 0;  // Bytes, if the streams had only their share of the line.
-    Instant at = kLongAgo;
-  } line_;
+  stream::Backlogs queue_;
+  ClientId turn_ = 0;
   bool draining_ = false;
   bool stands_by_ = false;
   Outage outage_ = Outage::kNone;

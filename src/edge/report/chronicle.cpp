@@ -10,9 +10,19 @@ using nlohmann::json;
 constexpr std::array kCharted{"on_time",       "stalls",       "starts",     "start_mean_ms",
                               "delay_mean_ms", "bitrate_kbps", "peers_share"};
 
+constexpr std::int64_t kHeardWithinMs = 5000;
+// Servers count at different moments, and a dead edge's last count stands for two seconds.
+constexpr std::size_t kCountsOfAPeak = 4;
+
 void add_part(Chronicle::Step& step, const Chronicle::Part& part, const Usage& usage, std::int64_t viewers) {
   if (viewers == 0 && usage.played_ms + usage.stalled_ms + usage.minutes == 0) return;
   step.rows[part] += {usage, viewers};
+}
+
+json describe_site(const Chronicle::Row& whole) {
+  return {{"peak_viewers", whole.peak_viewers},
+          {"viewer_s", whole.viewer_s},
+          {"saved_bytes", 1000 * whole.usage.peer_kb}};
 }
 
 }  // namespace
@@ -34,12 +44,19 @@ Chronicle::Step& Chronicle::Step::operator+=(const Step& later) {
 
 bool Chronicle::note(const Second& second) {
   if (!second.ladder.empty()) ladder_ = second.ladder;
+  // At a turn from one event to the next, the servers' totals are the last one's.
+  if (!second.is_witness || !rises_.last().empty())
+    lacks_start_ |=
+        std::ranges::any_of(second.servers, [&](const auto& each) { return began_unheard(each); });
   Step step{.seconds = second.is_over ? 0 : 1};
   for (const tracking::NamedFigures& server : second.servers) add_server(server, step);
+  for (const tracking::SiteFigures& site : second.sites) {
+    if (!second.is_over) add_site(site, step);
+  }
   for (auto& [part, row] : step.rows) {
     if (second.is_over) row.viewer_s = row.sent_kb = row.unmeasured_kb = 0;
-    row.peak_viewers = row.viewer_s;
   }
+  note_peaks(step);
   const Row& all = step.rows[{}];
   const bool has_viewers = all.viewer_s + all.usage.played_ms + all.usage.stalled_ms > 0;
   // The report begins with the first viewer, and ends with the event.
@@ -48,6 +65,23 @@ bool Chronicle::note(const Second& second) {
       step;
   while (steps_.size() > kMostSteps) coarsen();
   return has_viewers;
+}
+
+// A viewer that changes servers is at both for a moment, so only a count that lasts is a peak.
+void Chronicle::note_peaks(Step& step) {
+  heads_.resize(kCountsOfAPeak - 1);
+  heads_.emplace_front();
+  for (auto& [part, row] : step.rows) {
+    std::int64_t lasting = heads_.front()[part] = row.viewer_s;
+    for (auto& heads : heads_) lasting = std::min(lasting, heads[part]);
+    row.peak_viewers = std::max<std::int64_t>(lasting, row.viewer_s > 0);
+  }
+}
+
+bool Chronicle::began_unheard(const tracking::NamedFigures& server) const {
+  const Experience& sums = server.figures.experience;
+  return !rises_.last().contains({server.edge, server.figures.run}) && sums.heads.playing > 0 &&
+         sums.totals.usage().played_ms > kHeardWithinMs * sums.heads.playing;
 }
 
 void Chronicle::add_server(const tracking::NamedFigures& server, Step& step) {
@@ -74,6 +108,12 @@ void Chronicle::add_server(const tracking::NamedFigures& server, Step& step) {
   }
 }
 
+void Chronicle::add_site(const tracking::SiteFigures& site, Step& step) {
+  if (sites_.size() < kMostSites) sites_.insert(site.name);
+  step.rows[{"sites", sites_.contains(site.name) ? site.name : "(others)"}] +=
+      {{.peer_kb = site.saved.bytes_in(1s) / 1000}, site.viewers};
+}
+
 void Chronicle::coarsen() {
   step_s_ *= 2;
   for (const auto& [start, step] : std::exchange(steps_, {})) steps_[start / step_s_ * step_s_] += step;
@@ -87,10 +127,12 @@ json Chronicle::describe() const {
     times.push_back(start);
   }
   json shown{{"step_s", step_s_}, {"time_s", times}, {"all", describe({}, whole.rows[{}])}};
-  for (const char* splitting : {"edges", "regions", "devices", "qualities"}) shown[splitting] = json::array();
+  for (const char* splitting : {"edges", "regions", "devices", "qualities", "sites"})
+    shown[splitting] = json::array();
   for (const auto& [part, row] : whole.rows) {
     if (part.first.empty()) continue;
-    json& added = shown[part.first].emplace_back(describe(part, row));
+    json& added =
+        shown[part.first].emplace_back(part.first == "sites" ? describe_site(row) : describe(part, row));
     added["name"] = part.second.empty() ? json() : json(part.second);
   }
   return shown;
@@ -104,7 +146,9 @@ json Chronicle::describe(const Part& part, const Row& whole) const {
                                                                   .delays = spread->second.delays,
                                                                   .sent_kb = whole.sent_kb,
                                                                   .unmeasured_kb = whole.unmeasured_kb});
-  shown.update({{"peak_viewers", whole.peak_viewers}, {"viewer_s", whole.viewer_s}});
+  // Heads are counted only while this server is there.
+  const std::int64_t watched_s = (whole.usage.played_ms + whole.usage.stalled_ms + 500) / 1000;
+  shown.update({{"peak_viewers", whole.peak_viewers}, {"viewer_s", std::max(whole.viewer_s, watched_s)}});
   json& series = shown["series"];
   for (const char* name : kCharted) series[name] = json::array();
   series["viewers"] = series["servers_kbps"] = series["cdn_kbps"] = json::array();

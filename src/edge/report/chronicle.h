@@ -1,6 +1,8 @@
 #pragma once
 
+#include <deque>
 #include <nlohmann/json_fwd.hpp>
+#include <set>
 
 #include "edge/report/rises.h"
 
@@ -14,13 +16,19 @@ class Chronicle {
     std::int64_t time_s = 0;  // Unix time.
     std::vector<tracking::NamedFigures> servers;
     Ladder ladder;
-    bool is_over = false;  // Viewers may yet tell of their last seconds, but are no audience any more.
+    bool is_over = false;    // Viewers may yet tell of their last seconds, but are no audience any more.
+    bool is_witness = true;  // This server has been there for the last few seconds.
+    std::vector<tracking::SiteFigures> sites;
   };
 
   static Result<Chronicle> parse(std::string_view stored);
 
   // Returns whether any viewer has had a part in it.
   bool note(const Second& second);
+  // This server was there when the event ended. Returns whether that is news.
+  bool close() { return !std::exchange(is_closed_, true); }
+  // Whether it has all that the edges counted, from the first viewer to the end or, if `goes_on`, until now.
+  [[nodiscard]] bool is_complete(bool goes_on) const { return !lacks_start_ && (goes_on || is_closed_); }
 
   [[nodiscard]] std::string stored() const;
   // As in web/openapi.json.
@@ -51,13 +59,21 @@ class Chronicle {
  private:
   static constexpr std::size_t kMostSteps = 240;
   static constexpr std::size_t kMostParts = 500;
+  static constexpr std::size_t kMostSites = 200;
 
   void add_server(const tracking::NamedFigures& server, Step& step);
+  void add_site(const tracking::SiteFigures& site, Step& step);
+  void note_peaks(Step& step);
   void coarsen();
   [[nodiscard]] nlohmann::json describe(const Part& part, const Row& whole) const;
+  [[nodiscard]] bool began_unheard(const tracking::NamedFigures& server) const;
 
+  bool lacks_start_ = false;
+  bool is_closed_ = false;
   Rises rises_;
   Ladder ladder_;
+  std::set<std::string> sites_;
+  std::deque<std::map<Part, std::int64_t>> heads_;  // Of the last few seconds.
   std::int64_t step_s_ = 5;
   std::map<std::int64_t, Step> steps_;  // By their start.
   std::map<Part, Spread> spreads_;      // Of the parts that are servers.

@@ -36,7 +36,7 @@ Counts read_list(const json& list) {
 }  // namespace
 
 std::string Chronicle::stored() const {
-  json file{{"format", kFormat}, {"step_s", step_s_}};
+  json file{{"format", kFormat}, {"step_s", step_s_}, {"lacks_start", lacks_start_}, {"closed", is_closed_}};
   for (const char* list : {"steps", "spreads", "servers", "rungs"}) file[list] = json::array();
   for (const auto& [start, step] : steps_) {
     json rows = json::array();
@@ -56,10 +56,17 @@ Result<Chronicle> Chronicle::parse(std::string_view stored) try {
   if (file.at("format") != kFormat) return fail("a later version of mixcast has written it");
   Chronicle read;
   read.step_s_ = std::clamp<std::int64_t>(file.at("step_s"), 1, INT32_MAX);
+  read.lacks_start_ = file.value("lacks_start", false);
+  read.is_closed_ = file.value("closed", false);
   for (const json& entry : file.at("steps")) {
     Step& step = read.steps_[entry.at(0)];
     step.seconds = entry.at(1);
     for (const json& row : entry.at(2)) step.rows[{row.at(0), row.at(1)}] = read_list<Row>(row.at(2));
+  }
+  for (const auto& [start, step] : read.steps_) {
+    for (const auto& [part, row] : step.rows) {
+      if (part.first == "sites") read.sites_.insert(part.second);
+    }
   }
   for (const json& entry : file.at("spreads"))
     read.spreads_[{entry.at(0), entry.at(1)}] = {read_list<AgeHistogram>(entry.at(2)),

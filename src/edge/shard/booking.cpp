@@ -30,9 +30,11 @@ void Booking::follow(Instant now, int late, int viewers) {
 
 void Booking::note_shock(Instant now) {
   share_ = std::min(share_, kAfterShock);
-  short_ = cut_ = now;
+  shocked_ = short_ = cut_ = now;
 }
 
 bool Booking::is_short(Instant now) const { return now - short_ < kFeedback; }
+
+bool Booking::is_shocked(Instant now) const { return now - shocked_ < 2 * kFeedback; }
 
 }  // namespace mixcast

@@ -17,12 +17,14 @@ class Booking {
 
   [[nodiscard]] double share() const { return share_; }
   [[nodiscard]] bool is_short(Instant now) const;
+  [[nodiscard]] bool is_shocked(Instant now) const;
 
  private:
   double share_ = 1;
   Instant followed_ = kLongAgo;
   Instant cut_ = kLongAgo;
   Instant short_ = kLongAgo;
+  Instant shocked_ = kLongAgo;
 };
 
 }  // namespace mixcast

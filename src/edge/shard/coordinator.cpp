@@ -43,6 +43,8 @@ Coordinator::Plan Coordinator::update(Instant now, const Survey& survey) {
   udp_.note(now - surveyed_, udp_bytes);
   hls_.note(now - surveyed_, survey.hls_bytes);
   past_.note(now - surveyed_, survey.past_bytes);
+  const double fresh_kbps =
+      static_cast<double>(survey.http_bytes - http_.bytes) / 125 / std::max(to_seconds(now - surveyed_), 0.1);
   http_.note(now - std::exchange(surveyed_, now), survey.http_bytes);
 
   const std::optional<EventState> event = feeder_.trackers().event_state(now);
@@ -51,6 +53,7 @@ Coordinator::Plan Coordinator::update(Instant now, const Survey& survey) {
   write_figures(survey, !survey.draining && !lacks_secrets);
   registration_.set_report(report_);
   registration_.set_figures(figures_);
+  registration_.set_lans(lans(survey, event));
 
   const double most = config_.uplink.to_kbps() * kMostOfUplink;
   double uncommitted = most;
@@ -58,18 +61,20 @@ Coordinator::Plan Coordinator::update(Instant now, const Survey& survey) {
   const double beside_udp =
       kJoinersShare *
       std::min(std::max(most - udp_.kbps, config_.uplink.to_kbps() * kStreamsShare), uncommitted);
-  const double beside_shards = std::max(http_.kbps, survey.http_booked.to_kbps()) + lent_.kbps;
+  const double beside_shards = std::max({http_.kbps, fresh_kbps, survey.http_booked.to_kbps()}) + lent_.kbps;
   Plan plan{.conditions = {.event = event,
                            .wall_clock = survey.wall_clock,
                            .streams = Rate::kbps(beside_shards / config_.shards),
                            .stream_viewers = (survey.http_viewers + hls_streams(event)) / config_.shards,
                            .elsewhere = registration_.neighboring_shards(),
                            .edge_list = registration_.edge_list(),
-                           .newest = report_.newest}};
+                           .newest = report_.newest,
+                           .in_house = registration_.in_house(now),
+                           .serves = report_.serves}};
   const double by_cpu = share_cores(now, survey, plan);
   plan.stream_bandwidth = Rate::kbps(std::min(beside_udp, by_cpu));
-  plan.bandwidth_to_resume =
-      Rate::kbps(std::min(std::max(config_.uplink.to_kbps() * kMostToResume - udp_.kbps, 0.0), by_cpu));
+  plan.bandwidth_to_resume = Rate::kbps(
+      std::min(std::max({config_.uplink.to_kbps() * kMostToResume - udp_.kbps, uncommitted, 0.0}), by_cpu));
   for (std::size_t i = 0; i < report_.rooms.size(); ++i) {
     if (report_.rooms[i] > 0) plan.open_shards.push_back(tracking::shard_at(report_.first_shard, i));
     plan.base = std::max(plan.base, survey.shards[i].stats.base);
@@ -94,6 +99,34 @@ double Coordinator::share_cores(Instant now, const Survey& survey, Plan& plan) {
   return std::max(booked + web_cpu_.room(Shard::kMostBusy), 0.0) * stream_kbps;
 }
 
+std::vector<Subnet> Coordinator::served_networks() const {
+  if (!config_.in_house || !config_.serves.empty()) return config_.serves;
+  // Until a tracker has told it, that is nobody's. With none, it would pass for a public edge.
+  return {Subnet::of_site(registration_.seen_as().value_or(Address::v4(0, 0)))};
+}
+
+std::vector<tracking::LanReport> Coordinator::lans(const Survey& survey,
+                                                   const std::optional<EventState>& event) const {
+  std::vector<tracking::LanReport> all;
+  double saved_kbps = udp_.kbps - lent_.kbps + http_.kbps;
+  for (int index = 0; const ShardStatus& shard : survey.shards) {
+    for (tracking::LanReport lan : shard.stats.lans) all.emplace_back(lan).shard = index;
+    saved_kbps += shard.stats.saved_in_lans.to_kbps();
+    ++index;
+  }
+  tracking::keep_largest(all);
+  if (!config_.in_house) return all;
+
+  // The edge itself takes every rung through the line.
+  double taken_kbps = event && !event->level.rungs.empty() ? 0 : feeder_.store().stream_rate().to_kbps();
+  for (std::size_t i = 0; event && i < event->level.rungs.size(); ++i)
+    taken_kbps += event->level.rungs[i].rate.to_kbps();
+  const auto viewers = std::max<std::int64_t>(figures_.experience.heads.viewers(), report_.audience.viewers);
+  if (viewers == 0) return {};
+  return {
+      {.viewers = static_cast<int>(viewers), .saved = Rate::kbps(std::max(saved_kbps - taken_kbps, 0.0))}};
+}
+
 void Coordinator::write_report(Instant now, const Survey& survey, bool can_admit) {
   const std::optional<Address> host = config_.public_host ? config_.public_host : registration_.seen_as();
   report_ = {.first_shard = {host.value_or(Address{}).ip, config_.first_port},
@@ -102,7 +135,8 @@ void Coordinator::write_report(Instant now, const Survey& survey, bool can_admit
              .newest = std::max(report_.newest, newest_segment(feeder_.store())),
              .audience = {.upload_capacity = config_.uplink * kMostOfUplink},
              .sending = Rate::kbps(udp_.kbps + http_.kbps + past_.kbps),
-             .busy = survey.http_busy};
+             .busy = survey.http_busy,
+             .serves = served_networks()};
   const double web_cpu = survey.http_busy - survey.http_handshaking - survey.http_waiting;
   for (const ShardStatus& shard : survey.shards) {
     report_.rooms.push_back(host && can_admit && now - shard.time < kStale ? shard.stats.room : 0);

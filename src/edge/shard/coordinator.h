@@ -16,10 +16,16 @@ struct EdgeConfig {
   std::optional<Address> public_host;  // By default, where the trackers see the edge.
   std::string region;
   bool shares_cores = false;  // Each shard has its core together with a thread of the web server.
+  bool in_house = false;
+  std::vector<Subnet> serves;  // If so. By default, the address at which the trackers see the edge.
 
   // The feeder lends a little to the origin's own mesh. All shards wait for its one thread, so it must not
   // become the server of those whom they turn away.
   [[nodiscard]] Rate feeder_uplink() const { return std::min(uplink * 0.1, Rate::kbps(30'000)); }
+  // An in-house edge's uplink is its LAN's. The network's line is not the event's to use.
+  [[nodiscard]] std::optional<Rate> most_lent() const {
+    return in_house ? std::optional{Rate{}} : std::nullopt;
+  }
   // 1 where the line or the busiest core has no more to give to newcomers.
   [[nodiscard]] double load_of(Rate sending, double busy) const;
   [[nodiscard]] Rate shard_uplink() const { return uplink * (1.0 / shards); }
@@ -54,7 +60,7 @@ class Coordinator {
   struct Plan {
     ShardConditions conditions;  // For each shard.
     Rate stream_bandwidth;
-    Rate bandwidth_to_resume;          // The same, for viewers who have had a picture.
+    Rate bandwidth_to_resume;          // The most, for the lowest rung and for those who have had a picture.
     std::vector<Address> open_shards;  // Those with room.
     Rung base = kWholeStream;          // The lowest of the shards' base rungs.
     double shard_cpu = 0;              // On a core that the web server shares.
@@ -80,6 +86,9 @@ class Coordinator {
     void note(Duration elapsed, std::uint64_t total);
   };
 
+  [[nodiscard]] std::vector<Subnet> served_networks() const;
+  [[nodiscard]] std::vector<tracking::LanReport> lans(const Survey& survey,
+                                                      const std::optional<EventState>& event) const;
   // Returns what the streams may take in all.
   double share_cores(Instant now, const Survey& survey, Plan& plan);
   void write_report(Instant now, const Survey& survey, bool can_admit);

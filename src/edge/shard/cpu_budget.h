@@ -16,7 +16,7 @@ namespace mixcast {
 class CpuBudget {
  public:
   // Shares of a core for 2.5 Mbit/s, by data channel and by HTTPS.
-  static constexpr double kChannelCost = 0.0025;
+  static constexpr double kChannelCost = 0.0018;
   static constexpr double kHttpsCost = 0.0004;
 
   struct Sample {

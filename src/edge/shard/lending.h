@@ -25,12 +25,15 @@ class Lending {
     Rate streams;               // What HTTP takes of it.
     double stream_viewers = 0;  // Those who stay there.
     int captives = 0;           // All in the shard, with those whom open viewers serve.
+    int viewers = 0;
   };
   using Loads = std::array<Load, kMaxRungs + 1>;
 
   void update(Instant now, const Level& level, const Line& line, const Loads& loads);
 
   [[nodiscard]] Rung lent_rung() const { return lent_; }
+  // The highest whose roots the edge can afford.
+  [[nodiscard]] Rung top_rung() const { return top_; }
   [[nodiscard]] Rung lowest_rung() const { return lowest_; }
   // What roots, captive viewers and borrowers of the lowest rung take.
   [[nodiscard]] Rate committed() const { return committed_; }
@@ -48,9 +51,11 @@ class Lending {
   [[nodiscard]] bool takes_joiners(const Loads& loads) const;
 
  private:
+  void choose_top(const Level& level, double dependents, const Loads& loads);
   [[nodiscard]] double free_kbps(double share, const Loads& loads) const;
 
   Line line_;
+  Rung top_ = kWholeStream;
   Rung lent_ = kWholeStream;
   Rung lowest_ = kWholeStream;
   Instant needed_ = kLongAgo;  // When no higher rung last fitted.
@@ -60,5 +65,9 @@ class Lending {
   double room_ = 0;
   bool full_ = false;
 };
+
+// How many roots each lane is worth, in a rung under the top that so many take. It lives on carriers, whose
+// trees are deep, and the loans that would flatten them end just when the edge is full.
+[[nodiscard]] int roots_of_lower_rung(int takers, const Lending::Load& load, Rate uplink);
 
 }  // namespace mixcast

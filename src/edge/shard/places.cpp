@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "protocol/mesh/supply/thin_uplink.h"
 #include "protocol/mesh/tuning.h"
 #include "protocol/tracking/level.h"
 #include "protocol/tracking/statement.h"
@@ -21,13 +22,13 @@ void Places::add(Rung rung, Rate uplink, int count) {
 }
 
 void Places::add_carrier(Rung watched, Rung carried, Rate uplink) {
-  given_[watched] += gift(watched, uplink * (1 - kCarriedShare)) - gift(watched, uplink);
+  given_[watched] += gift(watched, uplink * (1 - kShardCarriedShare)) - gift(watched, uplink);
   given_[carried] += gain_of_carrier(carried, uplink);
 }
 
 double Places::gift(Rung rung, Rate uplink) const {
   const Terms& terms = ladder_[rung];
-  if (terms.stream == 0) return 0;
+  if (terms.stream == 0 || is_thin(uplink, Rate::kbps(terms.stream))) return 0;
   const double lane = terms.stream / tracking::kLanes;
   const double lanes = std::floor(uplink.to_kbps() * tuning::kBookable / lane);
   return std::min(lanes * lane, terms.stream * tuning::kReceivers / kParents) * terms.booking;
@@ -35,7 +36,8 @@ double Places::gift(Rung rung, Rate uplink) const {
 
 double Places::gain_of_carrier(Rung rung, Rate uplink) const {
   const Terms& terms = ladder_[rung];
-  return std::min(gift(rung, uplink * kCarriedShare), gift(rung, Level::kUnaffordable) * kCarriedShare) -
+  return std::min(gift(rung, uplink * kShardCarriedShare),
+                  gift(rung, Level::kUnaffordable) * kShardCarriedShare) -
          terms.stream;
 }
 
@@ -56,7 +58,7 @@ bool Places::fit(double fill) const {
     // A carrier takes the rung itself, so only a part of what it gives up above comes to others.
     const double yield =
         std::max(gain_of_carrier(rung, carrier_), 0.0) /
-        std::max(carrier_.to_kbps() * kCarriedShare * tuning::kBookable * ladder_[rung].booking, 1.0);
+        std::max(carrier_.to_kbps() * kShardCarriedShare * tuning::kBookable * ladder_[rung].booking, 1.0);
     const double carried = std::min(-left, above * yield);
     if (carried > 0) above -= carried / yield;
     borrowed += -left - carried;

@@ -38,6 +38,10 @@ bool Registration::handle_datagram(const Datagram& datagram) {
     if (piece->token == session->token) bulletin_.take(*piece);
     return true;
   }
+  if (const auto* part = message ? std::get_if<InHouseEdges>(&*message) : nullptr) {
+    if (part->token == session->token) in_house_.hear(datagram.arrived, *part);
+    return true;
+  }
   const auto* answer = message ? std::get_if<EdgeAnswer>(&*message) : nullptr;
   if (answer == nullptr || answer->token != session->token) return false;
   session->cookie = answer->cookie;
@@ -72,8 +76,12 @@ std::optional<Transmit> Registration::poll_transmit(Instant now, ByteSpan buffer
 // They follow a report, and so need no wakeup.
 std::optional<Transmit> Registration::poll_figures(Instant now, ByteSpan buffer) {
   for (Session& session : sessions_) {
+    if (std::exchange(session.lans_due, false))
+      return Transmit{.to = session.tracker,
+                      .size = encode(channel_, LanReports{session.token, lans_}, buffer)};
     if (now < session.figures_due || now - session.listed > kFiguresPeriod) continue;
     session.figures_due = now + kFiguresPeriod - kEdgeReportPeriod / 2;
+    session.lans_due = true;
     figures_.run = session.token;
     figures_.serial = ++serial_;
     return Transmit{.to = session.tracker,

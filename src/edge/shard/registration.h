@@ -1,7 +1,7 @@
 #pragma once
 
 #include "edge/shard/bulletin_reader.h"
-#include "protocol/tracking/messages.h"
+#include "edge/tracker/in_house.h"
 
 namespace mixcast {
 
@@ -17,6 +17,7 @@ class Registration {
   // All but what proves who sends it.
   void set_report(tracking::EdgeReport report) { report_ = std::move(report); }
   void set_figures(tracking::Figures figures) { figures_ = std::move(figures); }
+  void set_lans(std::vector<tracking::LanReport> lans) { lans_ = std::move(lans); }
   void report_now();
   void report_stop();
 
@@ -30,6 +31,7 @@ class Registration {
   [[nodiscard]] const std::optional<Address>& seen_as() const { return seen_as_; }
   [[nodiscard]] const std::vector<tracking::EdgeContact>& neighbors() const { return neighbors_; }
   [[nodiscard]] const tracking::EdgeList& edge_list() const { return edge_list_; }
+  [[nodiscard]] tracking::InHouseList in_house(Instant now) const { return in_house_.list(now); }
   // Of the whole event.
   [[nodiscard]] int viewers() const { return viewers_; }
   [[nodiscard]] std::vector<Address> neighboring_shards() const;
@@ -47,6 +49,7 @@ class Registration {
     Instant figures_due = kLongAgo;
     Instant listed = kLongAgo;
     Edition edition = 0;
+    bool lans_due = false;
   };
 
   [[nodiscard]] std::optional<Transmit> poll_figures(Instant now, ByteSpan buffer);
@@ -58,11 +61,13 @@ class Registration {
   std::vector<Session> sessions_;
   tracking::EdgeReport report_;
   tracking::Figures figures_;
+  std::vector<tracking::LanReport> lans_;
   std::uint32_t serial_ = 0;
   tracking::EdgeStanding standing_ = tracking::EdgeStanding::kUnproven;
   std::optional<Address> seen_as_;
   std::vector<tracking::EdgeContact> neighbors_;
   tracking::EdgeList edge_list_;
+  tracking::InHouseReader in_house_;
   BulletinReader bulletin_{crypto_};
   int viewers_ = 0;
   bool stops_ = false;

@@ -15,12 +15,14 @@ constexpr double kAmpleStreams = 8;
 
 Shard::Shard(Instant now, const Crypto& crypto, const ShardConfig& config, const Seed& seed)
     : max_viewers_(config.max_viewers),
+      in_house_(config.in_house),
       relay_(now, {crypto, config.channel, config.omit_media}, config.uplink, config.max_viewers, seed),
       tracker_(now, crypto,
                {.channel = config.channel,
                 .wall_clock = config.wall_clock,
                 .max_viewers = config.max_viewers,
                 .shard_relay = relay_.id(),
+                .in_house = config.in_house,
                 .registries = config.trackers},
                seed),
       cpu_(config.usual_cost) {}
@@ -29,13 +31,15 @@ void Shard::update(Instant now, const ShardConditions& conditions) {
   tracker_.set_wall_clock(now, conditions.wall_clock);
   if (conditions.event) {
     relay_.set_event(*conditions.event);
-    relay_.update_lending(now, conditions.streams, conditions.stream_viewers);
+    relay_.update_lending(now, conditions.streams, conditions.stream_viewers, tracker_.audience().viewers);
     tracker_.follow(now, *conditions.event);
     steer(now, conditions.event->level);
   }
   if (conditions.drained && leave_at_ == kNever) handle_stop(now);
   tracker_.set_newest(now, conditions.newest);
   tracker_.set_edge_list(conditions.edge_list);
+  tracker_.set_in_house(conditions.in_house);
+  serves_ = conditions.serves;
   const AudienceSummary audience = tracker_.audience();
   cpu_.update(now, {conditions.busy, 1.0 * relay_.booked_lanes() / wire::kLanes, tracker_.stats().joins,
                     audience.viewers - audience.receiving, conditions.busy_beside});
@@ -50,14 +54,19 @@ void Shard::steer(Instant now, const Level& origins) {
   base_ = kWholeStream;
   if (!level.rungs.empty()) {
     const Rate for_joiners = lending.takes_joiners(relay_.loads()) ? relay_.capacity() : Rate{};
+    Level affordable = origins;
+    for (Rung rung = kTopRung; rung < lending.top_rung(); ++rung)
+      affordable.rungs[rung - kTopRung].live = false;
     tracker_.review_grants(now, [&](std::span<tracking::Applicant> applicants) {
-      usher_.update(now, {origins, relay_.loads(), lending.credit(), lending.lent_rung(), for_joiners},
+      usher_.update(now, {affordable, relay_.loads(), lending.credit(), lending.lent_rung(), for_joiners},
                     applicants);
     });
     // HTTP streams follow joiners down in a crowd. But the top rung is theirs while the edge has it for
-    // several.
+    // several, beside all who have no picture yet.
+    const AudienceSummary audience = tracker_.audience();
+    const double wanted = kAmpleStreams + audience.viewers - audience.receiving;
     const bool is_ample =
-        usher_.base() == kTopRung && lending.credit() >= relay_.loads()[kTopRung].stream * kAmpleStreams;
+        usher_.base() == kTopRung && lending.credit() >= relay_.loads()[kTopRung].stream * wanted;
     base_ = std::max(is_ample ? kTopRung : usher_.entry(), lending.lent_rung());
   }
   for (std::size_t i = 0; i < level.rungs.size(); ++i) {
@@ -66,13 +75,16 @@ void Shard::steer(Instant now, const Level& origins) {
              .price = kTopRung + i < usher_.base() ? Level::kUnaffordable : Rate{},
              .live = terms.live};
   }
-  tracker_.set_entry(level.rungs.empty() ? kWholeStream : usher_.entry(),
-                     std::max(usher_.base(), lending.lent_rung()));
+  // A page would step down if its viewer entered below its stream.
+  tracker_.set_entry(std::min(base_, usher_.entry()), std::max(usher_.base(), lending.lent_rung()));
   tracker_.set_level(std::move(level), origins.rungs.empty() && relay_.has_one_quality());
 }
 
 void Shard::handle_datagram(Instant now, const Datagram& datagram) {
-  if (left_) return;
+  // The link's trackers answer its claims of seats.
+  const bool is_welcome =
+      !in_house_ || tracking::is_in_house(serves_, datagram.from) || tracker_.claims_at(datagram.from);
+  if (left_ || !is_welcome) return;
   is_tracker_datagram(datagram.bytes) ? tracker_.handle_datagram(now, datagram)
                                       : relay_.handle_datagram(now, datagram);
 }
@@ -113,7 +125,9 @@ ShardStats Shard::stats() const {
           .lanes = relay_.booked_lanes(),
           .bytes_sent = relay_.bytes_sent(),
           .committed = relay_.lending().committed(),
-          .base = base_};
+          .base = base_,
+          .lans = tracker_.own_lans(),
+          .saved_in_lans = tracker_.saved_in_lans()};
 }
 
 // Each joiner may need all its lanes from here. But most can do without, so a full uplink turns nobody away

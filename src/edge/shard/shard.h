@@ -16,6 +16,7 @@ struct ShardConfig {
   std::vector<Address> trackers;  // The link's.
   // See CpuBudget. By default that of a driver which sends each packet by itself.
   double usual_cost = 0.004;
+  bool in_house = false;
 };
 
 // What a shard's host measures and knows. It tells the shard a few times a second.
@@ -28,8 +29,10 @@ struct ShardConditions {
   double stream_viewers = 0;       // and of those who stay on the HTTP stream.
   std::vector<Address> elsewhere;  // Shards of other edges that have room.
   tracking::EdgeList edge_list;
-  bool drained = false;  // By the organizer. It counts as a stop.
-  SegmentId newest = 0;  // That the edge has.
+  bool drained = false;            // By the organizer. It counts as a stop.
+  SegmentId newest = 0;            // That the edge has.
+  tracking::InHouseList in_house;  // Other edges, to which their networks' viewers are sent.
+  std::vector<Subnet> serves;      // If this edge is one of those.
 };
 
 struct ShardStats {
@@ -42,6 +45,8 @@ struct ShardStats {
   std::uint64_t bytes_sent = 0;
   Rate committed;            // The rest of what it sends gives way to HTTP streams.
   Rung base = kWholeStream;  // Where its joiners begin.
+  std::vector<tracking::LanReport> lans;
+  Rate saved_in_lans;  // In all of them.
 };
 
 // One core's part of an edge: the tracker and the relay of a mesh of its own, behind one port.
@@ -79,6 +84,8 @@ class Shard final : public Node {
   [[nodiscard]] int room() const;
 
   int max_viewers_;
+  bool in_house_;
+  std::vector<Subnet> serves_;
   ShardRelay relay_;
   Tracker tracker_;
   Usher usher_;

@@ -11,6 +11,8 @@ constexpr int kRootsPerLane = 2;
 // But only one if a ladder's roots would take more of the uplink than this: a small edge needs it for faults.
 constexpr double kMostForRoots = 0.2;
 constexpr double kMostBooked = 0.9;  // Of the uplink.
+// Of the uplink. A line that is filled to the brim keeps the queue of each burst, and roots would wait in it.
+constexpr double kForBursts = 0.08;
 constexpr int kSpareLinks = 128;
 // DTLS, SCTP and its acknowledgements, statuses and repairs.
 constexpr double kChannelOverhead = 1.12;
@@ -21,7 +23,8 @@ constexpr Rate kUsualStream = Rate::kbps(2500);
 
 // Its places are served strictly by rank: relays, captive viewers, and then borrowers. If roots shared the
 // others' queue, an overload would make the whole mesh late, and send all of it to the edge.
-EdgePolicy::EdgePolicy() : Policy({.auctions = wire::kLanes, .head_start = kMaxDelay, .trains = true}) {}
+EdgePolicy::EdgePolicy()
+    : Policy({.auctions = wire::kLanes, .head_start = kMaxDelay, .trains = true, .feeds_roots = true}) {}
 
 Rooms EdgePolicy::rooms(Instant /*now*/, int /*auction*/, const Capacity& /*capacity*/) const {
   if (retired_) return {};
@@ -102,10 +105,14 @@ void ShardRelay::set_event(const EventState& event) {
   add_rungs_up_to(event.level.ladder.size());
 }
 
-void ShardRelay::update_lending(Instant now, Rate streams, double stream_viewers) {
+void ShardRelay::update_lending(Instant now, Rate streams, double stream_viewers, int viewers) {
   // If roots and captive viewers gave way to the streams, their shard would need streams too.
   const double spare_kbps = capacity().to_kbps() * kMostBooked - lending_.committed().to_kbps();
-  streams_ = std::min(streams, Rate::kbps(std::max(spare_kbps, 0.0)));
+  const double yielded_kbps =
+      std::min(streams.to_kbps() + capacity().to_kbps() * kForBursts, std::max(spare_kbps, 0.0));
+  streams_ =
+      Rate::kbps(std::min(stream_viewers * loads_[lending_.lent_rung()].stream.to_kbps(), yielded_kbps));
+  beside_streams_ = Rate::kbps(yielded_kbps - streams_.to_kbps());
   std::set<PeerId> captives;
   for (const Source& source : rungs_) {
     for (const Neighbor* each : source.neighbors.all()) {
@@ -113,7 +120,7 @@ void ShardRelay::update_lending(Instant now, Rate streams, double stream_viewers
     }
   }
   lending_.update(now, event_ ? event_->level : Level{},
-                  {capacity(), streams, stream_viewers, static_cast<int>(captives.size())}, loads_);
+                  {capacity(), streams, stream_viewers, static_cast<int>(captives.size()), viewers}, loads_);
 }
 
 void ShardRelay::add_rungs_up_to(Rung last) {
@@ -133,7 +140,7 @@ void ShardRelay::add(Instant now, const Body& body, const std::optional<Signatur
   source.store.note_verified(now, *held);
   // The web server sends it at once, past the pacer. Its keyframes fill the line just when ours do.
   if (body.rung() == lending_.lent_rung() && body.stream_rate() > Rate{})
-    egress_->uplink.yield(now, streams_.bytes_in(body.stream_rate().time_for(body.header().size)));
+    egress_->uplink.yield(now, streams_.bytes_in(body.stream_rate().time_for(body.size())));
   source.exchange.release(now, *held);
 }
 
@@ -160,6 +167,7 @@ void ShardRelay::handle_datagram(Instant now, const Datagram& datagram) {
 void ShardRelay::handle_wakeup(Instant now) {
   if (now < next_tick_) return;
   next_tick_ = now + tuning::kTick;
+  egress_->uplink.yield(now, beside_streams_.bytes_in(tuning::kTick));
   for (const Source& source : rungs_) loads_[source.neighbors.rung()] = source.load();
   const Rung top = has_one_quality_ || rungs_.size() == 1 ? kWholeStream : kTopRung;
   double ladder_kbps = 0;
@@ -167,14 +175,17 @@ void ShardRelay::handle_wakeup(Instant now) {
     ladder_kbps += loads_[rung].stream.to_kbps();
   const bool is_small = kRootsPerLane * ladder_kbps > kMostForRoots * uplink_.to_kbps();
   for (Source& source : rungs_) {
-    source.policy.set_roots(is_small ? 1 : kRootsPerLane);
-    const Lending::Load& load = loads_[source.neighbors.rung()];
-    const double allowance = std::round(lending_.allowance(source.neighbors.rung(), loads_));
+    const Rung rung = source.neighbors.rung();
+    const int more =
+        rung > kTopRung ? roots_of_lower_rung(source.neighbors.size(), loads_[rung], uplink_) : 0;
+    source.policy.set_roots(std::max(is_small ? 1 : kRootsPerLane, more));
+    const Lending::Load& load = loads_[rung];
+    const double allowance = std::round(lending_.allowance(rung, loads_));
     source.policy.set_room(static_cast<int>(allowance),
                            allowance <= std::round(load.roots + load.captives + load.loans));
     source.policy.set_takes_joiners(lending_.takes_joiners(loads_));
     source.policy.set_lends(lending_.lends(loads_));
-    source.exchange.set_measures(source.neighbors.rung() == top);
+    source.exchange.set_measures(rung == top);
     tick(now, source);
   }
 }
@@ -190,8 +201,20 @@ void ShardRelay::tick(Instant now, Source& source) {
   source.exchange.tick(now);
 }
 
+// They wait neither for another rung's repairs, nor for the time that is left to the web server. Otherwise a
+// full edge makes every keyframe late for its whole shard, which then asks for more (journal/a-full-edge.md).
+std::optional<Transmit> ShardRelay::poll_roots(Instant now, ByteSpan buffer) {
+  for (auto source = rungs_.rbegin(); source != rungs_.rend() && roots_pacer_.may_send(now); ++source) {
+    const auto transmit = source->exchange.poll_feed(now, buffer);
+    if (!transmit) continue;
+    roots_pacer_.note_sent(now, transmit->size + transmit->omitted + transmit->to.header_bytes(), capacity());
+    return transmit;
+  }
+  return std::nullopt;
+}
+
 std::optional<Transmit> ShardRelay::poll_transmit(Instant now, ByteSpan buffer) {
-  std::optional<Transmit> transmit;
+  std::optional<Transmit> transmit = poll_roots(now, buffer);
   for (std::size_t tried = 0; !transmit && tried < rungs_.size(); ++tried)
     transmit = rungs_[turn_++ % rungs_.size()].exchange.poll_transmit(now, buffer);
   return transmit;
@@ -199,7 +222,10 @@ std::optional<Transmit> ShardRelay::poll_transmit(Instant now, ByteSpan buffer) 
 
 Instant ShardRelay::next_wakeup() const {
   Instant next = next_tick_;
-  for (const Source& source : rungs_) next = std::min(next, source.exchange.next_push());
+  for (const Source& source : rungs_) {
+    next = std::min(next, source.exchange.next_push());
+    if (source.exchange.feeds()) next = std::min(next, roots_pacer_.resume_at());
+  }
   return next;
 }
 

@@ -54,7 +54,7 @@ class ShardRelay {
 
   void set_event(const EventState& event);
   // With what the HTTP stream takes of the uplink, and for how many who stay there.
-  void update_lending(Instant now, Rate streams, double stream_viewers);
+  void update_lending(Instant now, Rate streams, double stream_viewers, int viewers);
   void add(Instant now, const Body& body, const std::optional<Signature>& seal);
   // Otherwise it offers lanes only to those who have some.
   void set_takes_receivers(bool takes);
@@ -96,6 +96,7 @@ class ShardRelay {
 
   void add_rungs_up_to(Rung last);
   void tick(Instant now, Source& source);
+  [[nodiscard]] std::optional<Transmit> poll_roots(Instant now, ByteSpan buffer);
 
   Channel channel_;
   Rate uplink_;
@@ -103,7 +104,11 @@ class ShardRelay {
   std::shared_ptr<LinkTable> table_;
   std::shared_ptr<Egress> egress_;
   std::deque<Source> rungs_;  // From kWholeStream on.
+  // What it leaves to the web server: for streams that follow the lent rung's frames, and evenly for the
+  // rest.
   Rate streams_;
+  Rate beside_streams_;
+  Pacer roots_pacer_;
   Lending lending_;
   Lending::Loads loads_;
   std::size_t turn_ = 0;

@@ -2,34 +2,29 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 #include "base/trace.h"
+#include "edge/shard/usher_guest.h"
 #include "protocol/mesh/tuning.h"
 
 namespace mixcast {
 namespace {
 
 using tracking::Applicant;
+using namespace ushering;
 
-// Shares of the counted places. Some stay free for those who lose a parent, and the gap keeps estimates that
-// wander from moving anybody.
-constexpr double kFillToRise = 0.92;
-constexpr double kFillToStay = 1.02;
+// The higher rung gets only this share of the booked places. With all of them, three times as many
+// minutes are bad when much upload vanishes at once (journal/a-full-edge.md).
+constexpr double kLiftedShare = 0.85;
 // Joiners may take the places that are kept for urgent orders too, since they bring their own in seconds.
 constexpr double kFillToEnter = tuning::kUrgentBookable / tuning::kBookable;
-// Carriers are dear, since each takes a second rung. They are called once a rung is full, and let go once it
-// could do with this much of its places.
-constexpr double kFillToRelease = 0.85;
-// So many viewers of a thin rung cost the edge less than carriers would cost the mesh.
-constexpr double kLeftToEdge = 6;
 // An uplink has been measured by then.
 constexpr Duration kSettling = 10s;
 // Until then it counts as the others' mean, and while they are few, as a usual home's.
 constexpr Rate kUsualUplink = Rate::kbps(10'000);
 constexpr int kUsualWeight = 8;
 constexpr double kGivenAtFirst = 0.3;
-// One that has a place counts as this much stronger than one that wants it.
-constexpr double kIncumbency = 1.3;
 // Of a rung's rate: the uplink that its acknowledgements and statuses need, with room for their bursts.
 constexpr double kToAnswer = 0.22;
 constexpr double kToAnswerHigher = 0.4;
@@ -42,6 +37,8 @@ constexpr Duration kMoving = 12s;
 constexpr int kPioneers = 6;
 // as long as no more than this share of the audience takes two rungs at once.
 constexpr double kMostMoving = 0.2;
+// Of the audience, beside the pioneers: so many whose rung comes in time may be on their way down.
+constexpr double kMostFalling = 0.04;
 constexpr Duration kBaseDwell = 12s;
 constexpr Duration kBorrowing = 2s;
 // So many may join before the next count.
@@ -65,37 +62,6 @@ Rung live_from(const Level& level, Rung rung) {
 
 }  // namespace
 
-// A viewer that the mesh can serve.
-struct Usher::Guest {
-  Applicant* applicant = nullptr;
-  Rate uplink;               // With what a joiner is expected to find, and without what it gives to captives.
-  Rung answered = kTopRung;  // The highest that its uplink can answer.
-  Rung ceiling = kTopRung;   // The highest that it would take,
-  bool fixed = false;        // or the only one.
-  bool settled = false;
-  bool hosts = false;
-  double merit = 0;
-  Rung target = kWholeStream;
-
-  [[nodiscard]] tracking::Grant& grant() const { return applicant->grant; }
-  [[nodiscard]] const RungPresence& told() const { return applicant->ladder; }
-  [[nodiscard]] Rung place_at(Rung allowed) const { return fixed ? ceiling : std::max(allowed, ceiling); }
-  [[nodiscard]] Rung place() const { return place_at(grant().watch); }
-  [[nodiscard]] bool is_sample() const { return settled && applicant->votes && applicant->uplink > Rate{}; }
-  [[nodiscard]] bool hurries(bool is_short) const {
-    return told().watched < std::max(target, grant().watch) && (is_short || told().late || grant().hurries);
-  }
-  // One that finds no lanes for a first picture begins again lower. A page has its HTTP stream meanwhile.
-  [[nodiscard]] Rung restart(Rung entry, Rung lent) const {
-    if (applicant->plays || !told().lacking) return kWholeStream;
-    return applicant->reach == Reach::kBrowser ? entry : std::max(entry, lent);
-  }
-  [[nodiscard]] bool can_carry(const Level& level, Rung rung, double slack = 1) const {
-    return applicant->plays && place() < rung && rung <= level.rungs.size() && level[rung].live &&
-           std::min(uplink, applicant->uplink) * slack >= least_uplink_to_carry(level[rung].rate, true);
-  }
-};
-
 void Usher::update(Instant now, const Facts& facts, std::span<Applicant> applicants) {
   std::vector<Guest> guests = line_up(now, facts, applicants);
   call_hosts(facts, live_from(facts.level, std::max(base_, facts.lent)),
@@ -108,9 +74,11 @@ void Usher::update(Instant now, const Facts& facts, std::span<Applicant> applica
   const Places to_stay = empty_places(facts, guests, std::min(booking_.share() / Booking::kAfterShock, 1.0));
   choose_base(now, facts.level, booked, to_stay, guests);
   choose_entry(now, facts, to_stay, guests);
-  lift(facts.level, booked, guests);
+  lift(facts.level, empty_places(facts, guests, booking_.share() * kLiftedShare), guests);
+  if (!booking_.is_shocked(now)) spread_falls(guests);
   grant(now, facts.lent, guests);
-  call_carriers(facts.level, empty_places(facts, guests, std::nullopt), guests);
+  // Lateness calls none: each would take a stream of the late rung before it gave any.
+  call_carriers(facts.level, empty_places(facts, guests, 1), guests);
   for (Applicant& applicant : applicants) {
     if (!applicant.captive) continue;
     const Rung rung = std::max({base_, facts.lent, applicant.plays ? kWholeStream : applicant.grant.watch});
@@ -128,9 +96,12 @@ Usher::Guest Usher::guest_of(Instant now, const Facts& facts, Applicant& applica
   Guest guest{.applicant = &applicant,
               .uplink = applicant.uplink,
               .settled = told.measured && now - grant.joined > kSettling};
-  if (guest.settled && applicant.uplink > Rate{}) {
+  if ((guest.settled || applicant.plays) && applicant.uplink > Rate{}) {
+    // A young estimate may still grow, so it only holds a climb back.
     guest.answered = highest(level, [&](Rung rung) {
-      return applicant.uplink >= level[rung].rate * (rung < grant.watch ? kToAnswerHigher : kToAnswer);
+      if (rung < std::max(grant.watch, told.watched))
+        return applicant.uplink >= level[rung].rate * kToAnswerHigher;
+      return !guest.settled || applicant.uplink >= level[rung].rate * kToAnswer;
     });
   }
   guest.ceiling = std::max(live_from(level, told.ceiling), guest.answered);
@@ -166,24 +137,6 @@ std::vector<Usher::Guest> Usher::line_up(Instant now, const Facts& facts,
   }
   std::ranges::stable_sort(guests, std::greater{}, &Guest::merit);
   return guests;
-}
-
-// Captive viewers can reach only open hosts, and whom those do not serve, the edge must.
-void Usher::call_hosts(const Facts& facts, Rung rung, double captives, Guests guests) {
-  for (const bool has_hosted : {true, false}) {
-    for (Guest& guest : guests) {
-      if (captives <= 0) return;
-      const bool is_able = guest.applicant->reach == Reach::kOpen && guest.applicant->votes &&
-                           guest.can_carry(facts.level, rung);
-      if (!is_able || guest.hosts || (guest.grant().carry == rung) != has_hosted) continue;
-      const double streams =
-          guest.applicant->uplink.to_kbps() * tuning::kBookable / facts.loads[rung].stream.to_kbps();
-      captives -= std::min<double>(streams, tuning::kReceivers) * kCarriedShare;
-      guest.grant().carry = rung;
-      guest.hosts = true;
-      guest.uplink = guest.uplink * (1 - kCarriedShare);
-    }
-  }
 }
 
 // Each uplink is compared with its own past, so that those who come and go change nothing.
@@ -222,12 +175,11 @@ void Usher::follow_delivery(Instant now, Guests guests) {
   for (Rung rung = kTopRung; rung <= kMaxRungs; ++rung) rungs_[rung].follow(now, late[rung], viewers[rung]);
 }
 
-Places Usher::empty_places(const Facts& facts, Guests guests, std::optional<double> booking) const {
+Places Usher::empty_places(const Facts& facts, Guests guests, double booking) {
   Places::Ladder ladder;
   for (auto rung = facts.level.below(kWholeStream); rung; rung = facts.level.below(*rung)) {
     const Lending::Load& load = facts.loads[*rung];
-    ladder[*rung] = {load.stream.to_kbps(), load.roots * load.stream.to_kbps(),
-                     booking.value_or(rungs_[*rung].share())};
+    ladder[*rung] = {load.stream.to_kbps(), load.roots * load.stream.to_kbps(), booking};
   }
   // Weighed by themselves, since the strongest carry.
   double sum = 1;
@@ -300,6 +252,18 @@ void Usher::lift(const Level& level, Places places, Guests guests) const {
   }
 }
 
+// Whoever steps down tears a tree, and takes the lower rung before it gives. Many at once would make both
+// rungs late. So the weakest go first, and the others wait for them (journal/a-full-edge.md).
+void Usher::spread_falls(Guests guests) const {
+  double room = kPioneers + kMostFalling * static_cast<double>(guests.size());
+  for (const Guest& guest : guests) room -= guest.applicant->plays && guest.place() > guest.told().watched;
+  for (Guest& guest : std::views::reverse(guests)) {
+    const bool can_wait = guest.target <= base_ && guest.applicant->plays && !guest.told().late;
+    if (!can_wait || guest.place_at(guest.target) <= guest.place()) continue;
+    if (room-- <= 0) guest.target = guest.grant().watch;
+  }
+}
+
 void Usher::grant(Instant now, Rung lent, Guests guests) const {
   std::array<int, kMaxRungs + 1> room{};
   double movers = kPioneers + kMostMoving * static_cast<double>(guests.size());
@@ -332,36 +296,6 @@ void Usher::grant(Instant now, Rung lent, Guests guests) const {
     }
     if (rises || place != guest.place()) grant.in_place = now;
     grant.watch = guest.target;
-  }
-}
-
-// Those who carry already go first.
-void Usher::call_carriers(const Level& level, Places places, Guests guests) const {
-  const auto lacks = [&](Rung rung, double fill, double left_to_edge) {
-    return places.spare(rung, fill) + (rung > base_ ? left_to_edge * level[rung].rate.to_kbps() : 0) < 0;
-  };
-  for (const Guest& guest : guests)
-    places.add(guest.place(), std::min(guest.uplink, guest.applicant->uplink));
-  // A climber takes its old rung until it has arrived, and gives it little.
-  for (const Guest& guest : guests) {
-    if (guest.told().watched > guest.place())
-      places.add(guest.told().watched, guest.applicant->uplink * (1 - kCarriedShare));
-  }
-  for (const Guest& guest : guests) {
-    Rung& carry = guest.grant().carry;
-    if (guest.hosts) continue;
-    if (guest.can_carry(level, carry, kIncumbency) && lacks(carry, kFillToRelease, kLeftToEdge / 2))
-      places.add_carrier(guest.place(), carry, guest.applicant->uplink);
-    else
-      carry = kWholeStream;
-  }
-  for (auto rung = level.below(kWholeStream); rung; rung = level.below(*rung)) {
-    for (const Guest& guest : guests) {
-      if (!lacks(*rung, kFillToStay, kLeftToEdge)) break;
-      if (guest.grant().carry != kWholeStream || !guest.can_carry(level, *rung)) continue;
-      guest.grant().carry = *rung;
-      places.add_carrier(guest.place(), *rung, guest.applicant->uplink);
-    }
   }
 }
 

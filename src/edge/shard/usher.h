@@ -13,8 +13,8 @@ namespace mixcast {
 //
 // All get the *base* rung, the highest that has places for all. The places that are left lift viewers to the
 // next, the strongest uplinks first, and so those who share nothing last. The strongest of them also carry
-// the lower rungs, whose own viewers give too little. A grant falls at once, and rises only as fast as the
-// higher rung's trees can grow.
+// the lower rungs, whose own viewers give too little. Grants fall a few at a time, unless uplinks have
+// fallen together, and rise only as fast as the higher rung's trees can grow.
 class Usher {
  public:
   struct Facts {
@@ -42,18 +42,18 @@ class Usher {
   static void call_hosts(const Facts& facts, Rung rung, double captives, Guests guests);
   void follow_uplinks(Instant now, Guests guests);
   void follow_delivery(Instant now, Guests guests);
-  // Without a `booking`, each rung has its own.
-  [[nodiscard]] Places empty_places(const Facts& facts, Guests guests, std::optional<double> booking) const;
+  [[nodiscard]] static Places empty_places(const Facts& facts, Guests guests, double booking);
   void choose_base(Instant now, const Level& level, const Places& to_rise, const Places& to_stay,
                    Guests guests);
   void choose_entry(Instant now, const Facts& facts, const Places& empty, Guests guests);
   void lift(const Level& level, Places places, Guests guests) const;
+  void spread_falls(Guests guests) const;
   void grant(Instant now, Rung lent, Guests guests) const;
   void call_carriers(const Level& level, Places places, Guests guests) const;
   void trace(Instant now, const Facts& facts, Guests guests) const;
 
   Booking booking_;                           // The whole shard's. It moves viewers.
-  std::array<Booking, kMaxRungs + 1> rungs_;  // A rung's own only calls carriers, and halts climbs.
+  std::array<Booking, kMaxRungs + 1> rungs_;  // A rung's own only halts climbs.
   Rung base_ = kWholeStream;
   Rung entry_ = kWholeStream;
   Instant base_fell_ = kLongAgo;

@@ -49,6 +49,10 @@ AudienceSummary sum(const AudienceSummary& a, const AudienceSummary& b) {
   return all;
 }
 
+EdgeContact contact_of(const EdgeReport& report) {
+  return {report.first_shard, static_cast<int>(report.rooms.size()), report.url};
+}
+
 std::vector<std::string> urls_of(const std::vector<EdgeContact>& edges) {
   std::vector<std::string> urls;
   for (const EdgeContact& edge : edges) {
@@ -124,13 +128,14 @@ void EdgeDirectory::hear_figures(const Address& from, const SentFigures& sent) {
 
 void EdgeDirectory::sweep(Instant now) {
   std::erase_if(edges_, [&](const auto& edge) { return now - edge.second.heard > kGone; });
+  list_sites(now);
 }
 
 std::optional<Address> EdgeDirectory::take_place(Instant now, bool captive) {
   Entry* chosen = nullptr;
   std::int64_t seen = 0;
   for (auto& [name, entry] : edges_) {
-    const int room = captive && entry.report.uplink_full ? 0 : entry.room(now);
+    const int room = captive && entry.report.uplink_full ? 0 : entry.public_room(now);
     seen += room;
     if (room > 0 && std::cmp_less(random_.below(seen), room)) chosen = &entry;
   }
@@ -145,7 +150,7 @@ std::vector<Address> EdgeDirectory::draw_others(Instant now, const Address& shar
   for (const auto& [name, entry] : edges_) {
     const Address& first = entry.report.first_shard;
     const bool has_shard = shard >= first && shard < shard_at(first, entry.report.rooms.size());
-    if (has_shard || entry.room(now) == 0) continue;
+    if (has_shard || entry.public_room(now) == 0) continue;
     others.push_back(shard_at(first, draw_shard(now, entry)));
     std::swap(others.back(), others[random_.below(others.size())]);
   }
@@ -163,13 +168,18 @@ std::vector<std::uint64_t> EdgeDirectory::hosts() const {
 
 std::vector<EdgeContact> EdgeDirectory::neighbors_of(Instant now, const std::string& name) const {
   std::vector<EdgeContact> neighbors;
+  const auto self = edges_.find(name);
+  const auto is_twin = [&](const auto& other) {
+    return self != edges_.end() && other.first != name && other.second.room(now) > 0 &&
+           other.second.report.serves == self->second.report.serves;
+  };
+  const bool has_twins = std::ranges::any_of(edges_, is_twin);
   auto next = edges_.upper_bound(name);
   for (std::size_t left = edges_.size(); left > 0 && neighbors.size() < kMaxEdgeNeighbors; --left, ++next) {
     if (next == edges_.end()) next = edges_.begin();
     const auto& [other, entry] = *next;
-    if (other != name && entry.room(now) > 0)
-      neighbors.push_back(
-          {entry.report.first_shard, static_cast<int>(entry.report.rooms.size()), entry.report.url});
+    if (has_twins ? is_twin(*next) : other != name && entry.public_room(now) > 0)
+      neighbors.push_back(contact_of(entry.report));
   }
   return neighbors;
 }

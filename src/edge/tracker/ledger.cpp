@@ -211,7 +211,9 @@ void Ledger::watch_for_famine(Instant now, const Statement& statement, Duration 
   if (now - starving_.at > kLapse * period) famine_seen_ = kLongAgo;
   // A caller is sent away soon after it counts as starving, so one statement sees few of them.
   starving_.add(now, period, statement.starving);
-  if (starving_.sum < kFamine) return;
+  if (statement.starving > 0) starved_ = now;
+  // The sum outlasts a large crowd by many periods, though all of it has long got in.
+  if (starving_.sum < kFamine || now - starved_ > period) return;
   const auto [worst, best] = std::ranges::minmax(survey_.lanes, {}, &Survey::Lane::all);
   const double fed = fed_.value(now, period);
   const bool famine = worst.all < kLeastCoverage * audience_.value(now, period) &&

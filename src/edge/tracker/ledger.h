@@ -125,7 +125,8 @@ class Ledger {
   Tally audience_;
   Tally fed_;
   Tally newly_fed_;
-  Tally starving_;  // The origin's neighbors, in each of its statements.
+  Tally starving_;              // The origin's neighbors, in each of its statements.
+  Instant starved_ = kLongAgo;  // When one last named any.
   Instant famine_began_ = kLongAgo;
   Instant famine_seen_ = kLongAgo;
   std::size_t sweep_cursor_ = 0;

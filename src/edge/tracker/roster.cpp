@@ -51,7 +51,8 @@ Member& Roster::hear(Instant now, const Address& from, const Request& request, D
   if (is_new) {
     entry.site = &sites_[site_of(from)];
     entry.site->address = site_of(from);
-    ++entry.site->members;
+    if (++entry.site->members == 2) lans_.note_giver(entry.site->first);
+    if (entry.site->members == 1) entry.site->first = from;
     entry.first_address = from;
   } else {
     unlist(entry);
@@ -74,6 +75,8 @@ Member& Roster::hear(Instant now, const Address& from, const Request& request, D
   entry.offers_left = std::min(request.presence.spare_lanes * kOffersPerLane, kMostOffers);
   entry.secluded = is_secluded(from, request);
   entry.band = band_of(request.round_trip);
+  entry.lan_port = request.lan_port;
+  if (entry.site->members > 1 && entry.presence.upload_capacity > Rate{}) lans_.note_giver(from);
   const bool useless = entry.presence.shed && !entry.presence.receiving;
   if (!useless && entry.site->listed < kMostListedPerSite) list(found->second);
   return entry;
@@ -87,6 +90,11 @@ void Roster::follow(const Address& from, std::uint32_t token) {
   const Index index = index_.extract(old).mapped();
   index_[from] = index;
   entries_[index].address = entries_[index].contact.address = from;
+}
+
+void Roster::hear_goodbye(Instant now, const Address& from, const Request& request) {
+  if (const auto found = index_.find(from); found != index_.end())
+    tally(now, entries_[found->second], request);
 }
 
 void Roster::remove(const Address& address) {
@@ -156,6 +164,7 @@ std::uint64_t Roster::name_of(const Address& browser, std::uint32_t token) const
 }
 
 void Roster::count_in(const Entry& entry, int sign) {
+  lans_.count(entry.site->address, entry.presence, sign);
   shed_ -= std::min(entry.site->shed, kHousehold);
   entry.site->shed += sign * entry.presence.shed;
   shed_ += std::min(entry.site->shed, kHousehold);
@@ -234,15 +243,19 @@ void Roster::unlist(Entry& entry) {
 
 void Roster::join_pool(Index index) {
   Entry& entry = entries_[index];
-  if (entry.secluded) return;
+  // In a shard's ladder nearly half give nothing, and a call to one of those is wasted.
+  const bool only_takes = entry.grant.watch != kWholeStream && entry.presence.ladder.measured &&
+                          entry.presence.upload_capacity == Rate{};
+  if (entry.secluded || only_takes) return;
   const Supply supply = !entry.presence.receiving ? Supply::kWaiting
                         : entry.offers_left > 0   ? Supply::kSpare
                                                   : Supply::kFull;
-  // A carrier stands in one of its two rungs at a time.
+  // A carrier stands in one of its two rungs at a time. One that a shard has called has its places in that.
   const RungPresence& place = entry.presence.ladder;
-  const bool hosts = entry.reach == Reach::kOpen && entry.grant.carry != kWholeStream;
-  const Rung rung = place.carried != kWholeStream && (hosts || random_.chance(kCarriedShare)) ? place.carried
-                                                                                              : place.watched;
+  const bool called = entry.grant.carry != kWholeStream;
+  const Rung rung = place.carried != kWholeStream && (called || random_.chance(kCarriedShare))
+                        ? place.carried
+                        : place.watched;
   entry.pool = pool_of(rung, supply, static_cast<int>(entry.reach), entry.band);
   entry.place = static_cast<Index>(pools_[entry.pool].size());
   pools_[entry.pool].push_back(index);
@@ -263,6 +276,7 @@ void Roster::remove_at(Index index) {
   unlist(entry);
   count_in(entry, -1);
   tally_.forget(entry.site->votes, entry.account);
+  if (entry.site->members == 1) lans_.forget(entry.site->address);
   if (--entry.site->members == 0) sites_.erase(Address{entry.site->address});
   index_.erase(entry.address);
   if (&entry != &entries_.back()) {

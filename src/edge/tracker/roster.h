@@ -7,6 +7,7 @@
 #include "base/address_hash.h"
 #include "edge/tracker/census.h"
 #include "edge/tracker/grant.h"
+#include "edge/tracker/lan_census.h"
 #include "edge/tracker/ledger.h"
 #include "edge/tracker/tally.h"
 #include "protocol/tracking/messages.h"
@@ -26,6 +27,11 @@ struct Member {
   Instant overdue;  // It is not offered after this, and forgotten at `expires`.
   Instant expires;
   Instant shown_edge_list = kLongAgo;
+  Instant next_sent_inside = kLongAgo;  // To an in-house edge.
+  int times_sent_inside = 0;
+  Address sent_inside_to;
+  std::uint16_t lan_port = 0;
+  int batches = 0;
   Instant last_batch = kLongAgo;  // When it last got candidates.
   int offers_left = 0;            // Until it counts as full, or reports again.
   Ledger::Voter voter;
@@ -67,6 +73,8 @@ class Roster {
                const std::optional<Address>& sibling = {});
   // If a browser with this token is known at another port of the same host, it is known by `from` now.
   void follow(const Address& from, std::uint32_t token);
+  // Books what a member has played since its last heartbeat.
+  void hear_goodbye(Instant now, const Address& from, const Request& request);
   void remove(const Address& address);
   // Looks at the next `count` members in turn, and forgets the expired ones.
   void sweep(Instant now, int count);
@@ -74,6 +82,8 @@ class Roster {
   // Up to `count` different members. The pointers last until the next hear(), remove() or sweep().
   [[nodiscard]] std::vector<Member*> draw(Instant now, const Asker& asker, std::size_t count,
                                           Rung rung = kWholeStream);
+  // A few others with upload at the asker's site, if they may be in its LAN.
+  [[nodiscard]] std::vector<Member*> draw_mates(Instant now, const Address& asker, Rung rung);
   // Counts a drawn member's spare upload down, so that askers do not all flock to it.
   void note_offered(Member& member);
 
@@ -104,6 +114,10 @@ class Roster {
   // What members take from the safety net. One that does not fit under the cap is entered with nothing.
   [[nodiscard]] Rate net_rate() const { return net_rate_; }
   void set_net_cap(Rate cap) { net_cap_ = cap; }
+  // Whether many at that address get video from each other.
+  [[nodiscard]] bool has_crowd_at(const Address& address) const;
+  [[nodiscard]] std::vector<LanReport> lans() const;
+  [[nodiscard]] Rate saved_in_lans() const { return lans_.saved(); }
   [[nodiscard]] const Census& census() const { return census_; }
   // Of the members that report nowhere else, and of the relays' viewers.
   [[nodiscard]] Headcount headcount() const;
@@ -120,6 +134,7 @@ class Roster {
 
   struct Site {
     Address address;
+    Address first;  // Of its members.
     int members = 0;
     int listed = 0;
     int counted = 0;
@@ -176,6 +191,7 @@ class Roster {
   std::unordered_map<std::uint64_t, Address> browsers_by_name_;
   std::array<std::vector<Index>, (kMaxRungs + 1) * kSupplies * kReaches * kBands> pools_;
   Census census_;
+  LanCensus lans_;
   Tally tally_;
   Rate net_rate_;
   Rate net_cap_;

@@ -48,6 +48,7 @@ Tracker::Tracker(Instant now, const Crypto& crypto, const TrackerConfig& config,
       load_(config.joins_per_second),
       copies_(kCopiesPerSecond, 1s, kCopiesPerSecondOfSite),
       edges_(crypto, config.channel, derive_random(crypto, seed, "edges")),
+      site_names_{derive_random(crypto, seed, "site names").next()},
       next_sweep_(now + kSweepInterval) {
   door_.set_trackers(config.registries);
   if (config.credential) vouch_ = vouch_for(crypto, *config.credential, desk_.public_key());
@@ -110,6 +111,8 @@ void Tracker::serve(Instant now, const Datagram& datagram, const std::optional<M
     tell_progress(now, datagram.from, std::get<Progress>(*message));
   } else if (message && std::holds_alternative<SentFigures>(*message) && !config_.shard_relay) {
     handle_figures(now, datagram.from, std::get<SentFigures>(*message));
+  } else if (message && std::holds_alternative<LanReports>(*message)) {
+    edges_.hear_lans(datagram.from, std::get<LanReports>(*message));
   } else if (copy && is_sibling(copy->secret) && copy->browser.browser) {
     handle_copy(now, datagram.from, *copy);
   } else if (errand && is_sibling(errand->secret) && errand->browser.browser && !errand->message.empty()) {
@@ -233,6 +236,7 @@ void Tracker::handle_request(Instant now, const Address& from, const Request& re
   if (proven) roster_.follow(from, request.token);
   if (request.leaving) {
     if (proven && roster_.find(from)) tell_siblings(now, {.browser = from, .request = bare(request)});
+    if (proven) roster_.hear_goodbye(now, from, request);
     if (proven) dismiss(now, from);
     return;
   }
@@ -247,6 +251,8 @@ void Tracker::handle_request(Instant now, const Address& from, const Request& re
               .heartbeat = (from.browser ? Load::browser_heartbeat : Load::heartbeat)(roster_.size())};
   if (from.browser && request.presence.receiving) reply.heartbeat = load_.stretched(now, reply.heartbeat);
   reply.shard_relay = config_.shard_relay;
+  reply.in_house = config_.in_house;
+  reply.has_crowd = roster_.has_crowd_at(from);
   if (refer(now, from, request, reply)) return;
   if (!origin_.on_air(now) && request.edition == 0) {
     refuse(Refusal::kNoOrigin, reply);
@@ -258,6 +264,7 @@ void Tracker::handle_request(Instant now, const Address& from, const Request& re
   if (config_.public_address && (is_inside(from) || from.is_v4() != config_.public_address->is_v4()))
     show_origin_at_tracker(reply);
   send(now, from, std::move(reply));
+  if (Member* member = proven ? roster_.find(from) : nullptr) send_inside(now, *member);
 }
 
 // The token proves the sender, and the answer is shorter than the statement. Joiners come first.
@@ -334,7 +341,8 @@ void Tracker::serve_stranger(Instant now, const Address& from, const Request& re
   if (!request.presence.receiving && !(load_.welcomes(now) && has_room_for(from))) {
     return refuse(Refusal::kBusy, reply);
   }
-  if (request.wants_candidates) reply.batch = first_batch(now, from, request);
+  // In a crowd, its mates come first, and only a member is told of those.
+  if (request.wants_candidates && !reply.has_crowd) reply.batch = first_batch(now, from, request);
   describe_event(now, from, request, reply);
   // A beacon with ticket keys or a ladder leaves no room for a full batch of IPv6 addresses.
   std::array<std::uint8_t, kMaxDatagram> draft;

@@ -31,6 +31,7 @@ struct TrackerConfig {
   std::optional<Address> public_address;
   std::shared_ptr<AnswerBudget> budget;  // And what it may take of the origin's uplink.
   std::optional<PeerId> shard_relay;     // For one in an edge's shard: the relay behind the same port.
+  bool in_house = false;                 // For a shard: its edge is.
   std::vector<Address> registries;       // For a shard: the link's trackers, at which it claims seats.
   std::optional<Key> secret;             // See ticket::own_trackers_secret(). By default a random one.
   std::optional<tracking::EdgeCredential> credential;  // With which it vouches for that key to the origin.
@@ -99,6 +100,7 @@ class Tracker final : public Node {
   void set_newest(Instant now, SegmentId newest);
   void set_level(Level level, bool one_quality);
   void set_edge_list(const tracking::EdgeList& list) { edge_list_ = list; }
+  void set_in_house(tracking::InHouseList list) { in_house_ = std::move(list); }
   // For so many more joiners. Others are referred `elsewhere`, or else back to the link's trackers.
   // With a full uplink, so are captive viewers who have no video yet.
   void set_room(int joiners, std::vector<Address> elsewhere, bool uplink_full = false);
@@ -109,6 +111,9 @@ class Tracker final : public Node {
   void refer_all(Instant now);
   [[nodiscard]] tracking::Verdicts hear_shard_relay(Instant now, const tracking::Statement& statement);
 
+  [[nodiscard]] bool claims_at(const Address& host) const {
+    return std::ranges::count(config_.registries, host) > 0;
+  }
   [[nodiscard]] int room() const { return room_; }
   [[nodiscard]] int spare_lanes() const { return roster_.census().spare_lanes(); }
   [[nodiscard]] const tracking::EdgeDirectory& edges() const { return edges_; }
@@ -120,6 +125,11 @@ class Tracker final : public Node {
   [[nodiscard]] Headcount headcount() const;
   // Those of each edge and each origin's web server, and our members'. No viewer is in two.
   [[nodiscard]] std::vector<tracking::NamedFigures> figures() const;
+  [[nodiscard]] std::vector<tracking::SiteFigures> sites() const {
+    return edges_.sites(roster_.lans(), site_names_);
+  }
+  [[nodiscard]] std::vector<tracking::LanReport> own_lans() const { return roster_.lans(); }
+  [[nodiscard]] Rate saved_in_lans() const { return roster_.saved_in_lans(); }
   [[nodiscard]] Experience own_experience() const { return {roster_.headcount(), roster_.totals()}; }
   [[nodiscard]] bool has_relay_at(const Address& ip) const { return roster_.has_relay_at(ip); }
   // Whether that host is in the audience. While no event is on, whoever waits for one is.
@@ -158,6 +168,9 @@ class Tracker final : public Node {
                                                                       const Request& request, bool proven);
   [[nodiscard]] std::optional<tracking::Referral> referral_to_shard(Instant now, const Address& from,
                                                                     const Request& request, bool proven);
+  [[nodiscard]] std::optional<tracking::InHouseList::Shard> shard_inside(const Address& viewer,
+                                                                         PeerId id) const;
+  void send_inside(Instant now, tracking::Member& member);
   [[nodiscard]] bool refer(Instant now, const Address& from, const Request& request, Reply& reply);
   [[nodiscard]] std::optional<Address> draw_elsewhere();
   [[nodiscard]] tracking::Verdicts hear_origin(Instant now, const Address& from,
@@ -221,8 +234,10 @@ class Tracker final : public Node {
   FairRate copies_;
   tracking::EdgeDirectory edges_;
   std::map<Address, Site> sites_;  // By the tracker beside each.
+  AddressHash site_names_;
   tracking::BulletinBoard board_;
   tracking::EdgeList edge_list_;
+  tracking::InHouseList in_house_;  // In a shard.
   Instant asked_for_list_ = kLongAgo;
   TokenBucket moves_;  // Of members to edges.
   int room_ = 0;

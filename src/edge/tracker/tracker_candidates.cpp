@@ -20,6 +20,14 @@ Reach highest_reachable_from(Reach reach) {
                                     : Reach::kOpen;
 }
 
+std::vector<Contact> hails_for(const std::vector<Member*>& mates) {
+  std::vector<Contact> hails;
+  for (const Member* mate : mates) {
+    if (mate->lan_port != 0) hails.push_back({{.port = mate->lan_port}, mate->contact.id});
+  }
+  return hails;
+}
+
 }  // namespace
 
 // Only hosts that need no introduction, and twice their share of a batch. If every joiner dialed ten of a
@@ -69,7 +77,17 @@ Batch Tracker::introduced_batch(Instant now, const Contact& caller, const Reques
     introduce(now, origin_.run()->address, origin_.run()->token, caller);
   }
   int introductions_left = load_.most_introductions(now);
+  // They may share its LAN. If not, their calls fail while the others' go ahead.
+  std::vector<Member*> drawn = roster_.draw_mates(now, caller.address, rung_for(caller.address, request));
+  if (request.lan_port != 0) batch.hails = hails_for(drawn);
+  if (request.reach == Reach::kSymmetric && !caller.address.browser) drawn.clear();
+  if (is_first && roster_.has_crowd_at(caller.address))
+    count = std::min(count, kLeastOpenHosts + batch.candidates.size());
+  const std::size_t most = std::min(count + drawn.size(), kMaxCandidates) - batch.candidates.size();
   for (Member* member : draw_reachable(now, caller.address, request, count - batch.candidates.size())) {
+    if (drawn.size() < most && std::ranges::count(drawn, member) == 0) drawn.push_back(member);
+  }
+  for (Member* member : drawn) {
     if (caller.address.browser) {
       // A browser cannot punch. Its call is its introduction.
       if (!config_.shard_relay) load_.note_calls(now, member->address.browser, roster_.size());

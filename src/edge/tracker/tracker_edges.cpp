@@ -11,6 +11,9 @@ constexpr Duration kShowPeriod = 10s;
 constexpr Duration kLostRequest = 3500ms;
 // Those who watch already can wait, so they leave an edge's room to joiners.
 constexpr double kMovesPerSecond = 100;
+// It doubles, since a guest may share a network's address and never reach its edge.
+constexpr Duration kBeforeSendingInsideAgain = 5s;
+constexpr int kMostDoublings = 7;
 
 namespace {
 
@@ -87,6 +90,7 @@ void Tracker::handle_edge(Instant now, const Address& from, const SignedEdgeRepo
     answer.viewers = static_cast<int>(std::min<std::int64_t>(headcount().viewers(), INT32_MAX));
     answer.bulletin = board_.bulletin_for(held.report.certificate.name);
     if (held.report.rooms.empty() && origin_.on_air(now)) answer.edition = edition();
+    if (const auto part = edges_.next_in_house_for(held.report.certificate.name)) send(now, from, *part);
     for (const DocumentPiece& piece : board_.pieces_for(now, held)) send(now, from, piece);
   }
   send(now, from, answer);
@@ -138,13 +142,38 @@ std::optional<Referral> Tracker::referral_to_shard(Instant now, const Address& f
   const bool is_member = roster_.find(from) != nullptr;
   if (request.presence.relay || (is_member && !(proven && moves_.take(now, 1, kMovesPerSecond))))
     return std::nullopt;
-  if (proven && !edges_.neighbors_of(now, "").empty() && stranded_.note(now, from)) return std::nullopt;
-  Referral referral{request.token, edges_.take_place(now, request.reach == Reach::kSymmetric)};
+  const bool has_public_edge = !edges_.neighbors_of(now, "").empty();
+  if (!has_public_edge || (proven && stranded_.note(now, from))) return std::nullopt;
+  // A native viewer also asks the other edges, and takes the first that answers. A browser can ask only one,
+  // so it joins outside, and is sent inside from there.
+  const auto inside = from.browser || is_member ? std::nullopt : shard_inside(from, request.id);
+  Referral referral{request.token,
+                    inside ? inside->address : edges_.take_place(now, request.reach == Reach::kSymmetric)};
   if (!referral.shard) return std::nullopt;
-  if (!from.browser) referral.others = edges_.draw_others(now, *referral.shard);
+  if (!from.browser && !(inside && inside->only_gathers))
+    referral.others = edges_.draw_others(now, *referral.shard);
   if (is_member) dismiss(now, from);
   note_referral(now, stats_.last_from_outside);
   return referral;
+}
+
+std::optional<InHouseList::Shard> Tracker::shard_inside(const Address& viewer, PeerId id) const {
+  return (config_.shard_relay ? in_house_ : edges_.in_house())
+      .shard_for(viewer, static_cast<std::uint64_t>(id));
+}
+
+// It stays a member, and so loses nothing if that shard does not answer it, or is this very one.
+void Tracker::send_inside(Instant now, Member& member) {
+  const auto shard = member.presence.relay ? std::nullopt : shard_inside(member.address, member.contact.id);
+  if (!shard) return;
+  if (std::exchange(member.sent_inside_to, shard->address) != shard->address) {
+    member.times_sent_inside = 0;
+  } else if (now < member.next_sent_inside) {
+    return;
+  }
+  member.next_sent_inside =
+      now + kBeforeSendingInsideAgain * (1 << std::min(member.times_sent_inside++, kMostDoublings));
+  send(now, member.address, Referral{member.token, shard->address});
 }
 
 // Whether the viewer was sent on. The reply tells it the event, and does not take it for a member.

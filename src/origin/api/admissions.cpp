@@ -53,7 +53,7 @@ void Admissions::settle(const AdmittedEncoder& encoder, bool had_old_key) {
   if (had_old_key || doubts_.contains(doubt) || is_there(data_ / name_of(doubt))) {
     const Note verdict = had_old_key ? doubt : Note{NoteKind::kMet, doubt.number};
     if (!write_note(data_, verdict)) return;
-    untold_.push_back(verdict);
+    tell(verdict);
   }
   ::unlink(encoder.file.c_str());
 }
@@ -61,13 +61,18 @@ void Admissions::settle(const AdmittedEncoder& encoder, bool had_old_key) {
 void Admissions::doubt_all() {
   const std::scoped_lock lock{mutex_};
   for (const AdmittedEncoder& each : list_admissions(data_).value_or(std::vector<AdmittedEncoder>{})) {
-    doubts_.insert(untold_.emplace_back(doubt_of(each)));
+    tell(*doubts_.insert(doubt_of(each)).first);
   }
 }
 
+void Admissions::tell(const Note& note) {
+  const std::scoped_lock lock{untold_mutex_};
+  untold_.push_back(note);
+}
+
 std::vector<Note> Admissions::take_notes() {
-  const std::unique_lock lock{mutex_, std::try_to_lock};
-  return lock ? std::exchange(untold_, {}) : std::vector<Note>{};
+  const std::scoped_lock lock{untold_mutex_};
+  return std::exchange(untold_, {});
 }
 
 // A server that had missed an End too may have stored that video in the event before.

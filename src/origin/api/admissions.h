@@ -29,10 +29,12 @@ class Admissions {
   [[nodiscard]] Result<Ledger> blame(EventTime time, const Ledger& events) const;
 
   void settle(const AdmittedEncoder& encoder, bool had_old_key);
+  void tell(const Note& note);
 
   Path data_;
-  std::mutex mutex_;  // For the next two, and for removing a file.
+  std::mutex mutex_;  // For the next, and for removing a file.
   std::set<Note> doubts_;
+  std::mutex untold_mutex_;  // Never held while the disk works.
   std::vector<Note> untold_;
   Instant old_key_held_at_ = kLongAgo;
 };

@@ -7,6 +7,9 @@ namespace mixcast::api {
 namespace {
 
 constexpr Duration kSavePeriod = 5s;
+// A server that has just started or woken may hear of an End that is long past.
+constexpr Duration kAbsence = 3s;
+constexpr Duration kWitnessAfter = 5s;
 // Servers send running totals, so a second that is left out loses none of their counts.
 constexpr int kMostWaiting = 10;
 constexpr std::size_t kMaxFileBytes = 64 << 20;
@@ -18,6 +21,11 @@ Reports::~Reports() {
 }
 
 void Reports::note(EventNumber event, Chronicle::Second second) {
+  const Instant now = host_now();
+  if (now - std::exchange(noted_, now) > kAbsence) here_since_ = now;
+  second.is_witness = is_witness();
+  if (const EventNumber last = std::exchange(noted_event_, event); last != event || second.is_over)
+    close(last);
   if (event == 0 || waiting_ >= kMostWaiting) return;
   ++waiting_;
   worker_.post([this, event, second = std::move(second)](const std::stop_token&) {
@@ -28,10 +36,25 @@ void Reports::note(EventNumber event, Chronicle::Second second) {
   });
 }
 
+bool Reports::is_witness() const {
+  const Instant now = host_now();
+  return now - noted_ <= kAbsence && now - here_since_ >= kWitnessAfter;
+}
+
+void Reports::close(EventNumber event) {
+  if (!is_witness() || waiting_ >= kMostWaiting) return;
+  worker_.post([this, event](const std::stop_token&) {
+    if (event == event_ && open_ && open_->close()) is_unsaved_ = true;
+    save();
+  });
+}
+
 void Reports::describe(EventNumber event, std::function<void(Result<json>)> take) {
   worker_.post([this, event, take = std::move(take)](const std::stop_token&) {
-    take((event == event_ ? open_ : read(event)).map([](const Chronicle& report) {
-      return report.describe();
+    take((event == event_ ? open_ : read(event)).map([&](const Chronicle& report) {
+      json shown = report.describe();
+      shown["complete"] = report.is_complete(event >= event_);
+      return shown;
     }));
   });
 }

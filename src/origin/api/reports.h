@@ -18,17 +18,24 @@ class Reports {
 
   // Once a second.
   void note(EventNumber event, Chronicle::Second second);
+  // The event has just ended, or this server has just learned so.
+  void close(EventNumber event);
   // `take` is called on that thread. An event that had no viewers has an empty report.
   void describe(EventNumber event, std::function<void(Result<nlohmann::json>)> take);
 
  private:
   [[nodiscard]] Path path_of(EventNumber event) const { return folder_ / fmt::format("{}.json", event); }
   [[nodiscard]] Result<Chronicle> read(EventNumber event) const;
+  [[nodiscard]] bool is_witness() const;
   void turn_to(EventNumber event);
   void save();
 
   Path folder_;
   std::atomic<int> waiting_ = 0;
+  // Only the caller uses these.
+  EventNumber noted_event_ = 0;
+  Instant noted_ = kLongAgo;
+  Instant here_since_;
   // Only the worker uses these.
   EventNumber event_ = 0;
   Result<Chronicle> open_;

@@ -207,6 +207,7 @@ void SettingsStore::publish(const Settings& settings) {
   Snapshot next{.settings = settings,
                 .page = {values[kTitle], values[kStartsAt],
                          settings.values.contains(kPoster) ? settings.poster : config_.page.poster},
+                .has_new_start_flag = file_.changed_flags().contains(kStartsAt),
                 .stream_key = lacks_key ? unknown_key_ : key_in(settings),
                 .lacks_key = lacks_key,
                 .key_checked_at = key_checked_at_,

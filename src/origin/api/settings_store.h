@@ -18,7 +18,8 @@ namespace mixcast::api {
 // The settings as they apply to this server at one moment.
 struct Snapshot {
   Settings settings;
-  PageDetails page;  // The settings' values, or else the flags'.
+  PageDetails page;                 // The settings' values, or else the flags'.
+  bool has_new_start_flag = false;  // The last process had another --starts-at.
   std::string stream_key;
   // A partner has a later key, which etcd has yet to tell. `stream_key` is then one that nobody knows.
   bool lacks_key = false;

@@ -17,6 +17,8 @@
 namespace mixcast {
 namespace {
 
+// Of etcd. A partner may then have begun the next event without our knowing.
+constexpr Duration kUnheard = 4s;
 const Verdict kEnded{"ended", "Ended", {}, "the event has ended"};
 constexpr const char* kNotEnded =
     "the event is NOT ended: viewers wait for this command to run again. To end it, use the control room";
@@ -88,6 +90,7 @@ class Director {
     origin.on_standing = [&](const Horizon& horizon, bool partner_acts) {
       page_.set_horizon(horizon);
       page_.set_standing_by(partner_acts);
+      announce_standby(intake_.fd(), partner_acts);
     };
     origin.on_standby = [&](const standby::Status& status) {
       stocktaker_.note(status);
@@ -119,7 +122,7 @@ class Director {
     const Instant now = host_now();
     if (end_due_ == kNever) {
       const bool is_held = !options_.plan.renditions.empty() || delay_is_announced(intake_.fd());
-      if (is_held) announce_end(intake_.fd());
+      announce_end(intake_.fd());
       end_due_ = is_held ? now + kLongestTranscoding : now;
     }
     return now >= end_due_ || stop_requested();
@@ -135,6 +138,7 @@ class Director {
 
   void begin_rest() {
     rests_ = true;
+    rests_since_ = host_now();
     if (station_.is_behind()) return;
     intake_.end();
     page_.update({.ended = true});
@@ -154,7 +158,10 @@ class Director {
     if (watches_partners_ && tracker.published(now) > last_stored_)
       watches_partners_ = !write_note(options_.origin.data, NoteKind::kReached, tracker.published(now));
     const Edition known = tracker.edition();
-    page_.update({.ended = true, .next_is_on = run_of(known) > last_stored_ && !has_ended(known)});
+    const bool next_is_on = run_of(known) > last_stored_ && !has_ended(known);
+    page_.update({.ended = true, .next_is_on = next_is_on});
+    if (next_is_on || controls_.store->now()->current_at < now - kUnheard)
+      page_.doubt_end(now - rests_since_);
     pass_on_settings(tracker, false);
     take_stock_at_rest(now);
     page_.set_edges(tracker.edges().reports());
@@ -172,8 +179,11 @@ class Director {
   }
 
   void write_report(const Distribution& distribution) {
-    controls_.reports.note(event_number(),
-                           {std::time(nullptr), distribution.figures, distribution.level.ladder, rests_});
+    controls_.reports.note(event_number(), {.time_s = std::time(nullptr),
+                                            .servers = distribution.figures,
+                                            .ladder = distribution.level.ladder,
+                                            .is_over = rests_,
+                                            .sites = tracker_->sites()});
   }
 
   std::vector<std::string> find_lost_edges() {
@@ -184,6 +194,16 @@ class Director {
              edges.revoked().contains(tracking::tag_of_edge(real_crypto(), name));
     });
     for (const std::string& news : lost_edges_.take_news()) tell(false, news);
+    // A replica's drain ends with the replica. The next one may have its name.
+    for (const tracking::EdgeReport& edge : edges.reports()) {
+      const std::string& name = edge.certificate.name;
+      if (edge.certificate.pool && LostEdges::stops(edge) && now->settings.drained_edges.contains(name))
+        controls_.store->change(
+            [name](api::Settings& all) {
+              return all.set_drained(name, false, wall_clock()), api::Outcome<>{};
+            },
+            [](auto&) {});
+    }
     // It is lost again when it is put back.
     std::erase_if(lost, [&](const std::string& name) { return now->settings.drained_edges.contains(name); });
     return lost;
@@ -207,6 +227,7 @@ class Director {
   void note_end(const Closing& closing) {
     if (std::exchange(ended_, true)) return;
     for (api::Notification& each : notifier_.close(event_number())) controls_.webhooks.send(std::move(each));
+    controls_.reports.close(event_number());
     station_.note_end(closing);
   }
 
@@ -246,7 +267,8 @@ class Director {
     page_.update({.viewers = stock.sample.viewers,
                   .on_air = stock.has_input,
                   .closing = ended_,
-                  .edges = urls_of(tracker_->edges().neighbors_of(now, ""))});
+                  .edges = urls_of(tracker_->edges().neighbors_of(now, "")),
+                  .in_house = tracker_->edges().in_house()});
     page_.share_uplink(options_.config.uplink, stock.mesh_rate, options_.uplink_assumed);
     pass_on_settings(*tracker_, !stock.conditions.stands_by());
     room_.update(verdict, stock.sample);
@@ -301,6 +323,7 @@ class Director {
   PageDocuments page_documents_;
   Tracker* tracker_ = nullptr;
   bool rests_ = false;
+  Instant rests_since_;
   SegmentId last_stored_ = 0;  // When it began to.
   bool watches_partners_ = false;
   Result<> outcome_;
@@ -325,10 +348,12 @@ void add_partners_trackers(BroadcastOptions& options, Identity& identity) {
   }
 }
 
-// Of the event that the archive ends in, unless that was ended.
-Instant last_on_air(const Path& data) {
+// Of the event that the archive ends in, unless that was ended, or was a test before a new start was set.
+Instant last_on_air(const Path& data, const api::Snapshot& now) {
   const HighWater stored = read_high_water(data).value_or(HighWater{});
   if (!read_notes(data).value_or(Notes{}).inside_event(stored.number)) return kLongAgo;
+  const bool start_is_new = now.has_new_start_flag || now.settings.set_at(api::kStartsAt) > stored.born;
+  if (start_is_new && !now.page.starts_at.empty()) return kLongAgo;
   return host_now() - (wall_clock() - stored.born);
 }
 
@@ -338,14 +363,14 @@ Result<> run_event(Station& station, LostEdges& lost_edges, const std::vector<Ad
   const Identity& identity = station.identity();
   WatchPageOptions site = options.page;
   site.partners = options.origin.standby.partners;
-  site.on_air_at = last_on_air(options.origin.data);
+  site.on_air_at = last_on_air(options.origin.data, *station.controls().store->now());
   std::tie(site.past.folder, site.past.key) = std::pair{options.origin.data, identity.key};
   auto page = WatchPage::open(site, options.origin.listen, identity.link, trackers,
                               station.controls().store->now()->page);
   if (!page) return fail("the watch page: {}", page.error());
   if (page->link().starts_with("http:")) warn(kPlainPageWarning);
-  return Intake::start(options.sources, options.plan, options.origin.data, station.controls(),
-                       identity.stream_id)
+  return Intake::start(options.sources, options.plan, options.origin.data, options.origin.retention,
+                       station.controls(), identity.stream_id)
       .and_then([&](Intake intake) {
         return Director{station, lost_edges, std::move(intake), std::move(*page), report}.run();
       });

@@ -97,7 +97,7 @@ std::vector<Handout> handouts_for(const Identity& identity, const std::string& s
   return handouts;
 }
 
-void hand_out(std::vector<Handout> handouts, const Path& folder) {
+void hand_out(std::vector<Handout> handouts, const Path& folder, bool is_carried) {
   const Path copy = folder / "addresses.txt";
   const std::string table = table_of(handouts);
   const Path draft = folder / "addresses.txt.new";  // A script may be reading the file.
@@ -109,8 +109,9 @@ void hand_out(std::vector<Handout> handouts, const Path& folder) {
     std::erase_if(handouts, [](const Handout& handout) { return !handout.secret.empty(); });
     handouts.push_back({"The secrets", copy.string()});
   }
-  show(fmt::format("\n{}\nViewers open the link in a browser, or run: mixcast watch LINK\n\n",
-                   table_of(handouts)));
+  show(fmt::format("\n{}\n{}\n\n", table_of(handouts),
+                   is_carried ? "Give the link to mixcast-loader in your own player"
+                              : "Viewers open the link in a browser, or run: mixcast watch LINK"));
 }
 
 }  // namespace mixcast

@@ -21,6 +21,6 @@ std::string export_hint(const Path& data, std::int64_t event, std::uint32_t reco
 
 // Shows them on stdout, and keeps a copy in `folder` that only this user can read. Where the output is a log,
 // which others read and keep, the secrets are only in that copy.
-void hand_out(std::vector<Handout> handouts, const Path& folder);
+void hand_out(std::vector<Handout> handouts, const Path& folder, bool is_carried);
 
 }  // namespace mixcast

@@ -12,6 +12,7 @@ namespace mixcast {
 namespace {
 
 constexpr int kStartLimitMs = 20'000;
+constexpr int kLookMs = 100;
 // Whoever hammers an ingest port must not flood the log.
 constexpr std::size_t kMaxNewsPerSecond = 8;
 
@@ -32,9 +33,10 @@ std::vector<std::string> ingest_words(const std::vector<Source>& sources, const 
 }  // namespace
 
 Result<Intake> Intake::start(const std::vector<Source>& sources, InputPlan plan, const Path& data,
-                             api::Controls& controls, const std::string& stream_id) {
+                             const Retention& retention, api::Controls& controls,
+                             const std::string& stream_id) {
   Intake intake;
-  auto log = InputLogFolder::create(data).or_else(warn);
+  auto log = InputLogFolder::create(data, retention).or_else(warn);
   if (sources.front().kind == "stdin" && plan.to_words().empty()) {
     intake.video_.reading = Fd{dup(STDIN_FILENO)};
     return intake;
@@ -88,7 +90,8 @@ Result<> Intake::run_ingest() {
 
 Result<> Intake::await_ready() {
   pollfd news{news_.reading.get(), POLLIN};
-  poll(&news, 1, kStartLimitMs);
+  // In steps, since a time for which the machine was frozen must not count.
+  for (int waited = 0; waited < kStartLimitMs && poll(&news, 1, kLookMs) <= 0;) waited += kLookMs;
   const std::vector<std::string> lines = read_news();
   if (lines.empty()) return fail("mixcast-ingest did not start");
   if (!lines.front().starts_with("ready")) return fail("{}", lines.front());

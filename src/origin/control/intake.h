@@ -19,7 +19,8 @@ class Intake {
  public:
   // Returns once the sources' ports are open.
   static Result<Intake> start(const std::vector<Source>& sources, InputPlan plan, const Path& data,
-                              api::Controls& controls, const std::string& stream_id);
+                              const Retention& retention, api::Controls& controls,
+                              const std::string& stream_id);
 
   [[nodiscard]] int fd() const { return video_.reading.get(); }
   [[nodiscard]] Instant opened() const { return opened_; }

@@ -19,6 +19,10 @@ LostEdges::LostEdges(Path file) : file_(std::move(file)) {
   }
 }
 
+bool LostEdges::stops(const tracking::EdgeReport& edge) {
+  return edge.first_shard.port == Registration::kPortAfterStop;
+}
+
 std::vector<std::string> LostEdges::review(const std::vector<tracking::EdgeReport>& listed,
                                            const std::function<bool(const std::string&)>& is_revoked) {
   std::set<std::string> lost = expected_;
@@ -26,7 +30,7 @@ std::vector<std::string> LostEdges::review(const std::vector<tracking::EdgeRepor
   std::vector<std::string> grown_pools;
   for (const tracking::EdgeReport& edge : listed) {
     const std::string& name = edge.certificate.name;
-    const bool stops = edge.first_shard.port == Registration::kPortAfterStop;
+    const bool stops = LostEdges::stops(edge);
     lost.erase(name);
     if (!stops) expected.insert(name);
     if (!(stops ? present_.erase(name) > 0 : present_.insert(name).second)) continue;

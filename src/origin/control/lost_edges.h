@@ -17,6 +17,9 @@ class LostEdges {
  public:
   explicit LostEdges(Path file);
 
+  // Whether that is its word that it has been told to stop.
+  [[nodiscard]] static bool stops(const tracking::EdgeReport& edge);
+
   // Call at least once a second, with the edges that the tracker lists. Returns the names of the lost ones.
   // One that `is_revoked` is forgotten.
   [[nodiscard]] std::vector<std::string> review(const std::vector<tracking::EdgeReport>& listed,

@@ -111,7 +111,10 @@ void Station::tell_of_close(EventNumber event, EventId recording) {
        .data = {{"event", event},
                 {"recording", recording.ordinal != 0 ? nlohmann::json(recording.ordinal) : nlohmann::json()}},
        .id = sha256_hex(bytes_of(id)).substr(0, 32)});
-  const std::string hint = export_hint(options_.origin.data, event, recording.ordinal);
+  const std::string hint =
+      controls_.store->now()->page.is_carried
+          ? fmt::format("event {} was carried, so its recording is your packager's", event)
+          : export_hint(options_.origin.data, event, recording.ordinal);
   inform(hint);
   room_->notice(hint);
   const std::scoped_lock lock{webhooks_mutex_};
@@ -220,7 +223,7 @@ void Station::show_addresses(const std::optional<std::string>& page_link) {
   handouts.push_back({"Control room", room_->url(), identity_.control_token});
   handouts.push_back({"API address", room_->api_url(), identity_.control_token});
   handouts.push_back({"API token", identity_.control_token, identity_.control_token});
-  hand_out(std::move(handouts), options_.origin.data);
+  hand_out(std::move(handouts), options_.origin.data, now->page.is_carried);
 }
 
 }  // namespace mixcast

@@ -43,7 +43,7 @@ std::vector<Conditions::Edge> serving_edges(const Distribution& distribution) {
   std::vector<Conditions::Edge> edges;
   for (const tracking::EdgeReport& edge : distribution.edges) {
     const tracking::Figures figures = distribution.figures_of(edge.certificate.name);
-    if (!edge.rooms.empty()) edges.push_back({figures.region, figures.load});
+    if (!edge.rooms.empty() && edge.serves.empty()) edges.push_back({figures.region, figures.load});
   }
   return edges;
 }

@@ -131,7 +131,7 @@ struct WatchPage::Site {
                                {"interrupted", begun && !news.on_air},
                                {"open", (!news.ended && !news.closing) || news.next_is_on},
                                {"ended", news.ended && !news.next_is_on}});
-    page.set_route({.edges = news.edges, .partners = partners});
+    page.set_route({.edges = news.edges, .partners = partners, .in_house = news.in_house});
   }
 
   void tick(Instant now) {
@@ -191,6 +191,7 @@ void WatchPage::set_edges(const std::vector<tracking::EdgeReport>& edges) {
   std::vector<Address> hosts;
   std::vector<std::string> urls;
   for (const tracking::EdgeReport& edge : edges) {
+    if (!edge.serves.empty()) continue;  // Anybody may read these.
     contacts.push_back({edge.first_shard, static_cast<int>(edge.rooms.size()), edge.url});
     hosts.push_back(edge.first_shard);
     if (!edge.url.empty()) urls.push_back(edge.url);
@@ -227,6 +228,10 @@ void WatchPage::add(const Body& body) {
 void WatchPage::set_standing_by(bool stands_by) {
   if (std::exchange(stands_by_, stands_by) == stands_by) return;
   server_.post([site = site_, stands_by] { site->page.set_standing_by(site->stands_by = stands_by); });
+}
+
+void WatchPage::doubt_end(Duration since_end) {
+  server_.post([site = site_, since_end] { site->page.doubt_end(since_end); });
 }
 
 void WatchPage::set_horizon(const Horizon& horizon) {

@@ -37,6 +37,7 @@ class WatchPage {
     bool ended = false;
     bool next_is_on = false;         // Since then, at another server.
     std::vector<std::string> edges;  // The URLs of some that have room.
+    tracking::InHouseList in_house;
   };
 
   // `event`'s first tracker is this machine, by the name under which the audience reaches `mesh_port`.
@@ -57,6 +58,8 @@ class WatchPage {
   void add(const Body& body);
   // Whether a partner publishes in its place.
   void set_standing_by(bool stands_by);
+  // As PageSite's.
+  void doubt_end(Duration since_end);
   void set_horizon(const Horizon& horizon);
   // As of a moment ago.
   [[nodiscard]] SiteStats stream_stats() const;

@@ -22,6 +22,8 @@ class Era {
                                                                       const RungNamer& namer) const {
     Lineup lineup{.names = labelled_rungs(videos_)};
     lineup.is_transcoded = joiner::is_transcoded(videos_);
+    lineup.is_received = is_labelled_as(Rungs::kReceived, videos_);
+    lineup.is_labelled = lineup.is_transcoded || !lineup.names.empty();
     if (lineup.names.empty() && videos_.size() > 1 && namer) lineup.names = namer(group.born);
     const auto height = [&](std::size_t video) { return height_at(video, group); };
     if (lineup.is_transcoded && lineup.names.size() != videos_.size()) {
@@ -38,7 +40,7 @@ class Era {
       return height(video) == height(0) && (height(0) != 0 || is_in_main_program(video));
     };
     if (lineup.names.empty() && std::ranges::all_of(order, is_like_first)) order = {0};
-    if (!lineup.is_transcoded) sort_by_height(order, group);
+    if (!lineup.is_labelled) sort_by_height(order, group);
     for (const std::size_t video : order) {
       const std::size_t place = lineup.rungs.size();
       lineup.rungs.push_back(

@@ -14,7 +14,9 @@ using RungNamer = std::function<std::vector<std::string>(EventTime)>;
 struct Lineup {
   Ladder rungs;
   std::vector<std::string> names;  // As they were given. There may be more or fewer than rungs.
-  bool is_transcoded = false;      // Then a name keeps its track, whatever the heights.
+  bool is_transcoded = false;
+  bool is_received = false;  // From a packager.
+  bool is_labelled = false;  // Then a name keeps its track, whatever the heights.
 
   bool operator==(const Lineup&) const = default;
 };

@@ -1,5 +1,6 @@
 #include "origin/export/recording.h"
 
+#include "media/cargo.h"
 #include "media/lead_in.h"
 #include "media/skew.h"
 #include "origin/archive/old_formats.h"
@@ -298,7 +299,8 @@ Result<> Recording::judge(const Excerpt& excerpt, const EditList& list, const Cl
                       "was the latest",
                       to_local_time(clip.born)));
   }
-  if (!clips_.empty()) holes_.merge(name_guesses(list, clips_, playlist_, catalog));
+  if (!clips_.empty()) guesses_ = name_guesses(list, clips_, playlist_, catalog);
+  holes_.insert(guesses_.begin(), guesses_.end());
   if (!clips_.empty() && !excerpt.event.empty())
     std::ranges::copy(name_other_parts(clips_.front().segment, catalog), std::back_inserter(remarks_));
   if (!clips_.empty() && !excerpt.event.empty())
@@ -385,8 +387,10 @@ void Recording::note_damage(SegmentRange range) {
 }
 
 Result<> Recording::play(const SegmentVisitor& visit, joiner::Stamps stamps) {
+  cargo::Inventory carried;
+  const SegmentVisitor take = [&](const Segment& segment) { return carried.add(segment), visit(segment); };
   joiner::Stitcher stitcher{
-      stamps, [&](const Clip& clip) { return reader_.read(clip).value_or(std::nullopt); }, visit};
+      stamps, [&](const Clip& clip) { return reader_.read(clip).value_or(std::nullopt); }, take};
   bool begun = false;  // What is pruned from the very beginning leaves no hole.
   for (std::size_t left = playlist_.size(); const Clip& clip : playlist_) {
     --left;
@@ -406,6 +410,13 @@ Result<> Recording::play(const SegmentVisitor& visit, joiner::Stamps stamps) {
   }
   Result<> finished = stitcher.finish();
   input_gaps_.insert(stitcher.losses().begin(), stitcher.losses().end());
+  // Each server spreads a site's segments over its own blank pictures, so a seam is judged by those segments.
+  if (carried.is_carried()) {
+    std::erase_if(holes_, [&](const std::string& hole) { return guesses_.contains(hole); });
+    for (const auto& [name, born] : carried.incomplete())
+      holes_.insert(fmt::format("the carried segment {}, from {}, is not whole", name, to_local_time(born)));
+    return finished;
+  }
   for (const EventTime born : stitcher.unproved())
     holes_.insert(
         fmt::format("video or audio may be missing or repeated at {}, where the streams of two muxers meet",

@@ -6,12 +6,20 @@ namespace {
 // A muxer interleaves the rungs, so a break in all of them does not cut each at the same picture.
 constexpr Duration kFewFrames = 250ms;
 constexpr Duration kTranscodersStart = 2s + kFewFrames;
+// An End may come between the writes of two variants' playlists.
+constexpr Duration kLongestSegment = 10s + kFewFrames;
 constexpr std::ptrdiff_t kNeighbors = 16;
 
 struct Shown {
   std::int64_t time = 0;
   const PictureGroup* group = nullptr;
 };
+
+// By how much its rungs may differ where they begin or end.
+Duration unevenness_of(const Lineup& lineup, bool at_last_end) {
+  if (lineup.is_transcoded) return kTranscodersStart;
+  return lineup.is_received && at_last_end ? kLongestSegment : kFewFrames;
+}
 
 // How long a picture lasts around that one. It is one of the longer steps, since a rung with fewer frames a
 // second than its source takes them unevenly.
@@ -104,8 +112,7 @@ std::vector<Reel::Lack> Reel::lacks() const {
     const bool at_edge = next == 0 || is_last || own[next - 1].group->part != own[next].group->part;
     const Lineup& lineup = lineups_.all[lineups_.roles[shown[0].group - groups_.data()].lineup];
     const Duration frame = Duration{1s} * steps[next] / kTsTicksPerSecond;
-    const Duration allowed =
-        !at_edge ? kFewFrames : std::max(frame, lineup.is_transcoded ? kTranscodersStart : kFewFrames);
+    const Duration allowed = at_edge ? std::max(frame, unevenness_of(lineup, is_last)) : kFewFrames;
     const Duration delay = late_start(own, next, shown, steps[next]);
     const bool is_hole = length - delay > allowed || delay > std::max(allowed, kTranscodersStart);
     lacks.push_back({shown[0].group->born, length, is_hole});

@@ -26,7 +26,7 @@ Place place_of(const Lineup& lineup, const std::string& wish) {
 // Where `next` has the rung that `last` had at that place.
 Place follow(const Lineup& last, std::size_t place, const Lineup& next, const std::string& wish) {
   const RungInfo& rung = last.rungs[place];
-  const bool is_renamed = next.is_transcoded || next.names != last.names;
+  const bool is_renamed = next.is_labelled || next.names != last.names;
   if (const Place anew = is_renamed ? place_of(next, wish) : std::nullopt) return anew;
   auto equals_above = std::ranges::count(std::span{last.rungs}.first(place), rung.height, &RungInfo::height);
   const Place alike = find_place(next, [&](std::size_t each) {
@@ -105,10 +105,10 @@ std::vector<RungCourse> follow_all_rungs(std::span<const Lineup> lineups) {
       }
     };
     const auto by_name = [&](const RungInfo& rung, auto course) { return rung.name == courses[course].name; };
-    if (lineup.is_transcoded) match(by_name);
+    if (lineup.is_labelled) match(by_name);
     match([&](const RungInfo& rung, auto course) { return rung.height == heights[course]; });
     match(by_name);
-    if (!lineup.is_transcoded) match([](const RungInfo& /*rung*/, auto /*course*/) { return true; });
+    if (!lineup.is_labelled) match([](const RungInfo& /*rung*/, auto /*course*/) { return true; });
     for (std::size_t place = 0; place < is_placed.size(); ++place) {
       if (is_placed[place]) continue;
       open(lineup.rungs[place]);

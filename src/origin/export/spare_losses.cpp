@@ -27,15 +27,17 @@ std::size_t clips_before(const Held::Edge& cut, std::span<const Clip> clips) {
 }
 
 // Between two events, only the time of the first one's end tells whose it is.
-bool may_touch(const Held& lost, std::span<const Clip> clips, const ClipRange& range,
+bool may_touch(const KeptLoss& loss, std::span<const Clip> clips, const ClipRange& range,
                const Catalog& catalog) {
+  const Held& lost = loss.held;
+  const bool is_unread = is_unread_input(loss.file);  // Its event may have nothing else.
   const std::size_t first = clips_before(lost.first, clips);
   const std::size_t last = clips_before(lost.last, clips);
   if (last < std::min(range.asked.edge, range.begin.clip) || first > range.end.clip) return false;
   const bool clock_was_behind = first > 0 && lost.last.born < clips[first - 1].born - kMostSkew;
   if (range.begin.clip == range.end.clip || clock_was_behind) return true;
   if (last <= range.begin.clip && range.is_after_break(lost.last.born)) return false;
-  if (last <= range.begin.clip && range.begin.clip + range.begin.fill > 0)
+  if (last <= range.begin.clip && (range.begin.clip + range.begin.fill > 0 || (is_unread && range.began)))
     return !catalog.ended_between(lost.last.born, clips[range.begin.clip].born);
   const bool is_beyond = first == range.end.clip && range.asked.last_slot != SIZE_MAX && !range.later;
   return !is_beyond || !catalog.ended_between(clips[first - 1].born, lost.first.born);
@@ -84,8 +86,8 @@ std::set<std::string> name_losses(std::span<const KeptLoss> losses, const EditLi
     if (clips_before(loss.held.last, list.clips) == 0 &&
         goes_with_lost_beginning(loss.held.first, list, catalog))
       continue;
-    if (may_touch(loss.held, list.clips, range, catalog) &&
-        may_have_been_needed(loss, list, range, catalog) && ++count <= kMostNamed)
+    if (may_touch(loss, list.clips, range, catalog) && may_have_been_needed(loss, list, range, catalog) &&
+        ++count <= kMostNamed)
       named.insert(is_unread_input(loss.file) ? fmt::format("of the input after {}, {}",
                                                             to_local_time(loss.held.last.born), loss.words)
                                               : "of the kept input, " + loss.words);

@@ -226,7 +226,8 @@ bool Splitter::place(Unit& unit, int lane) {
   begun_lanes_.insert(lane);
   Timeline& timeline = unit.is_foreign ? foreign_timelines_[unit.pid] : timeline_;
   if (unit.precedes_leap) timeline.expect_break(lane, -1);
-  unit.shift = timeline.place(lane, unit.dts, unit.pts, unit.pause, unit.unbroken);
+  const auto late = unit.may_be_late ? timeline.place_late(lane, unit.dts, unit.pts) : std::nullopt;
+  unit.shift = late ? *late : timeline.place(lane, unit.dts, unit.pts, unit.pause, unit.unbroken);
   unit.part = timeline_.delays().size() - 1;
   unit.shift += (unit.part < known_delays_.size() ? known_delays_[unit.part] : 0) - timeline_.delays().back();
   return true;

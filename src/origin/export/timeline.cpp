@@ -1,5 +1,6 @@
 #include "origin/export/timeline.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "media/ts_packet.h"
@@ -43,6 +44,7 @@ std::int64_t Timeline::place(int track_number, std::int64_t dts, std::int64_t pt
     placed = end_;
     track.apart = 0;
     ++part_;
+    earlier_shifts_.push_back(shift_);
     delays_.push_back(0);
   } else if (follows) {
     delay_part(std::max<std::int64_t>(track.end - placed, 0));
@@ -57,6 +59,26 @@ std::int64_t Timeline::place(int track_number, std::int64_t dts, std::int64_t pt
       track.end, placed + std::clamp<std::int64_t>(unwrap(pts - dts), 0, kLongestStep + pause) + track.step);
   end_ = std::max(end_, track.end);
   return placed - dts;
+}
+
+std::optional<std::int64_t> Timeline::place_late(int track_number, std::int64_t dts, std::int64_t pts) {
+  const auto found = tracks_.find(track_number);
+  if (found == tracks_.end() || end_ - found->second.end <= kLongestStep) return std::nullopt;
+  Track& track = found->second;
+  std::vector<std::int64_t> shifts{track.placed - track.dts, shift_};
+  shifts.insert(shifts.end(), earlier_shifts_.rbegin(), earlier_shifts_.rend());
+  const auto step_by = [&](std::int64_t shift) { return unwrap(dts + shift - track.placed); };
+  const auto fitting = std::ranges::find_if(
+      shifts, [&](auto shift) { return step_by(shift) >= -kMostJitter && step_by(shift) <= kLongestStep; });
+  if (fitting == shifts.end()) return std::nullopt;
+  track.placed += step_by(*fitting);
+  if (fitting != shifts.begin()) track.placed = std::max(track.placed, track.end);
+  track.dts = dts;
+  track.apart = unwrap(track.placed - dts - shift_);
+  track.part = part_;
+  track.end = std::max(
+      track.end, track.placed + std::clamp<std::int64_t>(unwrap(pts - dts), 0, kLongestStep) + track.step);
+  return track.placed - dts;
 }
 
 void Timeline::expect_break(int track, int leader) {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <vector>
 
 namespace mixcast {
@@ -20,6 +21,9 @@ class Timeline {
   // is jitter only in an `unbroken` input.
   [[nodiscard]] std::int64_t place(int track, std::int64_t dts, std::int64_t pts, std::int64_t pause = 0,
                                    bool unbroken = true);
+  // The same where all tracks have one clock and the same breaks, but any may come late. Nothing unless this
+  // one is late, and goes on where it was.
+  [[nodiscard]] std::optional<std::int64_t> place_late(int track, std::int64_t dts, std::int64_t pts);
   // Before place(): that packet comes just before a break in the `leader`. A track that is new or has been
   // absent cannot show the break itself.
   void expect_break(int track, int leader);
@@ -43,6 +47,7 @@ class Timeline {
   std::map<int, Track> tracks_;
   std::vector<std::int64_t> delays_{0};
   std::int64_t shift_ = 0;
+  std::vector<std::int64_t> earlier_shifts_;  // Of each part.
   std::int64_t end_ = 90'000;  // Of all tracks. It leaves room for one that begins before the first.
   int part_ = 0;
   bool expects_break_ = true;

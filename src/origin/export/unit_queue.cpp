@@ -1,5 +1,6 @@
 #include "origin/export/unit_queue.h"
 
+#include "media/rung_label.h"
 #include "origin/join/pes_losses.h"
 
 namespace mixcast {
@@ -92,6 +93,7 @@ void UnitQueue::read(const TsPacket& packet) {
   take(reading);
   if (!reading.tables_changed) return;
   tables_ = std::make_shared<ProgramTables>(reader_.tables());
+  is_received_ = is_labelled_as(Rungs::kReceived, tables_->videos());
   for (auto& [each, track] : tracks_) track.unbroken = false;
   for (auto each = early_.begin(); each != early_.end();) {
     const bool has_come = tables_->find(each->first) != nullptr;
@@ -141,8 +143,10 @@ UnitQueue::Entry* UnitQueue::push(AccessUnit unit) {
   Track& track = tracks_[unit.pid];
   const bool unbroken = std::exchange(track.unbroken, true);
   const bool follows_seam = unit.pid == reader_.video_pid() && std::exchange(follows_seam_, false);
-  return &entries_.emplace_back(
+  Entry& entry = entries_.emplace_back(
       Entry{std::move(unit), tables_, born_, track.pes_stream, 0, unbroken, follows_tables_, follows_seam});
+  entry.may_be_late = is_received_ && unbroken;
+  return &entry;
 }
 
 std::optional<UnitQueue::Entry> UnitQueue::poll() {
@@ -174,7 +178,7 @@ void UnitQueue::judge_front(Track& track) {
   track.births.push_back(entry.born);
   if (track.births.size() > kNeighbors) track.births.pop_front();
   if (entry.is_of_main_program()) main_dts_ = entry.dts;
-  entry.is_foreign = track.was_foreign = front_is_foreign();
+  entry.is_foreign = track.was_foreign = !entry.may_be_late && front_is_foreign();
 }
 
 bool UnitQueue::front_precedes_leap() const {

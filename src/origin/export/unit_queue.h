@@ -24,6 +24,7 @@ class UnitQueue {
     bool follows_seam = false;    // It is the main video's first picture from another take.
     bool is_torn = false;         // It is `damaged`, and no encoder that begins anew explains that.
     bool is_foreign = false;      // It is of another program, whose clock is far from the main one's.
+    bool may_be_late = false;     // Its tracks are a packager's, and do not wait for each other.
     bool precedes_leap = false;   // It has the timestamps to which the main video is about to leap.
     std::int64_t pause = 0;       // For how many ticks its track may have stood still around it.
 
@@ -84,6 +85,7 @@ class UnitQueue {
   bool follows_tables_ = true;
   bool follows_seam_ = false;
   bool finished_ = false;
+  bool is_received_ = false;  // By the label in the tables.
   LatestTables first_tables_;
   std::vector<Segment> before_tables_;
 };

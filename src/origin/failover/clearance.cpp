@@ -13,6 +13,8 @@ constexpr Duration kPrompt = kLongPatience * 2 / 3;
 constexpr Duration kProbation = 500ms;
 // By then etcd has had time to answer.
 constexpr Duration kOverdue = kLongPatience + 500ms;
+// What is too old to be pushed is still split into its rungs, for its `published` line.
+constexpr std::size_t kMostHeldBytes = 64 << 20;
 
 bool has_confirmed(const Partner& partner, SegmentId id, Term term) {
   const Receipt& receipt = partner.state.receipt;
@@ -53,9 +55,10 @@ void Clearance::add(Instant now, Segment segment) {
   if (segment.id <= abandoned_) return;
   recent_.emplace_back(now, segment.id);
   waiting_.push_back({std::move(segment), now});
-  for (Waiting& each : std::views::reverse(waiting_)) {
+  for (std::size_t held = 0; Waiting & each : std::views::reverse(waiting_)) {
     if (each.segment.media.empty()) break;
-    if (now - each.stored > kMaxDelay) each.segment.media = Bytes{};
+    held += each.segment.media.size();
+    if (held > kMostHeldBytes && now - each.stored > kMaxDelay) each.segment.media = Bytes{};
   }
 }
 

@@ -18,7 +18,7 @@ namespace mixcast::standby {
 class Clearance {
  public:
   struct Waiting {
-    Segment segment;  // Without its media, once it is too old to play.
+    Segment segment;  // Without its media, once it is too old to play and much else waits.
     Instant stored;
   };
 

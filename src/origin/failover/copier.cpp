@@ -75,6 +75,12 @@ void Copier::note_term(const Note& note) {
     (note.kind == NoteKind::kEnd ? unstored_ends_ : unstored_).insert(note);
 }
 
+bool Copier::owes_doubt() const {
+  return has_unstored(NoteKind::kOldKey) ||
+         !std::ranges::all_of(shelf_.notes().unsettled(NoteKind::kOldKey),
+                              std::bind_front(&Copier::partners_have_stored, this));
+}
+
 // After a failure, new links bring again what was not stored.
 void Copier::handle(Instant now, const WasWritten& written) {
   disk_fails_ = !written.outcome;
@@ -107,7 +113,8 @@ std::optional<Output> Copier::poll(Instant now, std::optional<Rate> rate) {
       close(now, link, "no answer");
       break;
     }
-    if (auto output = shelf_.stocked() ? lender.poll(now, shelf_, rate) : std::nullopt) return output;
+    if (auto output = shelf_.stocked() ? lender.poll(now, shelf_, rate, holds_back_) : std::nullopt)
+      return output;
   }
   for (Source& source : sources_) {
     if (auto output = shelf_.stocked() ? poll_source(now, source) : std::nullopt) return output;

@@ -25,6 +25,10 @@ class Copier {
   void note_end(SegmentId last, EventTime time = {}, EventId event = {});
   // The same for a note about a term.
   void note_term(const Note& note);
+  // Whether a partner has yet to store that our input may have come with a replaced key.
+  [[nodiscard]] bool owes_doubt() const;
+  // Meanwhile a partner that has just called gets notes, but no copies.
+  void hold_back(bool holds) { holds_back_ = holds; }
   [[nodiscard]] bool has_unstored_notes() const { return !unstored_.empty(); }
   [[nodiscard]] bool has_unstored(NoteKind kind) const {
     return std::ranges::count(unstored_, kind, &Note::kind) > 0;
@@ -97,6 +101,7 @@ class Copier {
   std::set<Note> unstored_;  // About terms.
   Instant may_note_ = kLongAgo;
   bool has_room_ = false;
+  bool holds_back_ = false;
   Numbers withdrawn_;
   Numbers refused_;          // By the disk, at the latest read. They still count as held.
   bool disk_fails_ = false;  // The latest write did, and no room has been made since.

@@ -11,6 +11,7 @@ constexpr std::size_t kLive = 64;
 constexpr Duration kLongestBurst = 100ms;
 constexpr std::uint64_t kMostUnpaced = 2 << 20;  // In one burst.
 constexpr Duration kReadAgain = 1s;
+constexpr Duration kLongestHold = 1s;  // Ours may be the only copy.
 constexpr std::size_t kMostNotes = 10'000;
 
 // Segments go in the order of their numbers. Of spares the latest writer's go first, so that live input does
@@ -42,7 +43,9 @@ void Lender::handle_read(Instant now, WasRead read) {
   }
 }
 
-std::optional<Output> Lender::poll(Instant now, const Shelf& shelf, std::optional<Rate> rate) {
+std::optional<Output> Lender::poll(Instant now, const Shelf& shelf, std::optional<Rate> rate,
+                                   bool holds_back) {
+  opened_ = std::min(opened_, now);
   // The first word is what we offer, so that a partner knows that it is behind before it stores anything.
   const bool introduced = next_holdings_ != kLongAgo;
   if (!introduced) matched_bytes_ = shelf.published_bytes();
@@ -53,7 +56,8 @@ std::optional<Output> Lender::poll(Instant now, const Shelf& shelf, std::optiona
     read_again_at_ = kNever;
   }
   if (const auto read = introduced ? fetch(shelf) : std::nullopt) return *read;
-  if (!queue_.empty() && unconfirmed_bytes_ < kWindowBytes && take_turn(now, shelf, rate)) {
+  const bool may_lend = !holds_back || now >= opened_ + kLongestHold;
+  if (may_lend && !queue_.empty() && unconfirmed_bytes_ < kWindowBytes && take_turn(now, shelf, rate)) {
     Segment segment = std::move(queue_.front());
     queue_.pop_front();
     unconfirmed_.emplace_back(segment.id, segment.size);

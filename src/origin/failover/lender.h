@@ -15,7 +15,9 @@ class Lender {
   void handle_holdings(Instant now, const Numbers& theirs);
   void handle_read(Instant now, WasRead read);
   // `rate` is for catching up, which shares the uplink with the show. It comes on top of the stream's own.
-  [[nodiscard]] std::optional<Output> poll(Instant now, const Shelf& shelf, std::optional<Rate> rate);
+  // With `holds_back`, a new link gets no copies for its first second.
+  [[nodiscard]] std::optional<Output> poll(Instant now, const Shelf& shelf, std::optional<Rate> rate,
+                                           bool holds_back = false);
 
   [[nodiscard]] Instant heard() const { return heard_; }
 
@@ -27,6 +29,7 @@ class Lender {
 
   LinkId link_;
   Instant heard_;
+  Instant opened_ = kNever;
   Instant next_holdings_ = kLongAgo;
   Numbers theirs_;      // As it last said.
   Numbers dealt_with_;  // They hold them, or will get them.

@@ -27,6 +27,7 @@ class SpareCopier {
   // For all that comes from the store.
   void handle(Instant now, Input input);
   void note_written(const Segment& cut) { copier_.note_published(cut); }
+  void hold_back(bool holds) { copier_.hold_back(holds); }
   void set_phase(Instant now, Phase phase);
   [[nodiscard]] std::optional<Output> poll(Instant now, std::optional<Rate> rate);
 

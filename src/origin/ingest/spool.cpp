@@ -48,7 +48,7 @@ void Spool::write(Bytes packets, Instant due) {
       next_complaint_ = host_now() + 10s;
       lock.unlock();
       tell(fmt::format("lost the room for more input: the origin has yet to read {} MB", room_ >> 20));
-      mark({ConnectionMark::Kind::kInputMissing, host_now()}, false);
+      note_loss();
       lock.lock();
     }
     changed_.wait(lock, [&] { return waiting_bytes_ < room_; });
@@ -56,12 +56,15 @@ void Spool::write(Bytes packets, Instant due) {
   add({due, std::move(packets)});
 }
 
+void Spool::hurry() {
+  const std::lock_guard lock{mutex_};
+  for (Piece& each : waiting_) each.due = kLongAgo;
+  changed_.notify_all();
+}
+
 void Spool::mark(const ConnectionMark& mark, bool ends_stream) {
-  {
-    const std::lock_guard lock{mutex_};
-    for (Piece& each : waiting_) each.due = kLongAgo;
-  }
-  add({kLongAgo, plan_.marks_connections ? mark.packet() : Bytes{}, ends_stream});
+  hurry();
+  add({kLongAgo, packet_of(mark), ends_stream});
 }
 
 void Spool::add(Piece piece) {

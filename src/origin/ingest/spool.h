@@ -31,8 +31,15 @@ class Spool {
   // Whole TS packets, which are passed on in order, and not before `due`. It waits only if it has no room,
   // and marks that as a loss.
   void write(Bytes packets, Instant due = kLongAgo);
-  // All that precedes it is due at once. The transcoder begins anew with each stream.
+  // All that has been written is due at once.
+  void hurry();
+  void note_loss() { add({kLongAgo, packet_of({ConnectionMark::Kind::kInputMissing, host_now()})}); }
+  // It hurries. The transcoder begins anew with each stream.
   void mark(const ConnectionMark& mark, bool ends_stream);
+  // What a crash is to leave behind all that has been written, unless more is written first.
+  void log_ahead(Bytes packets) {
+    if (log_) log_->set_tail(std::move(packets));
+  }
   // For a source that loses nothing by waiting.
   void await_origin();
   // For one that loses nothing by a short wait.
@@ -47,6 +54,9 @@ class Spool {
     bool ends_stream = false;  // The transcoder must finish first.
   };
 
+  [[nodiscard]] Bytes packet_of(const ConnectionMark& mark) const {
+    return plan_.marks_connections ? mark.packet() : Bytes{};
+  }
   void add(Piece piece);
   void inherit_log();
   [[nodiscard]] std::size_t untaken_bytes();

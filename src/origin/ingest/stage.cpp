@@ -18,6 +18,22 @@ void tell_refusal(std::string_view who, std::string_view why) {
   tell(fmt::format("refused {}: {}", who, why));
 }
 
+Bytes Stage::Stream::pass(ByteView bytes) {
+  Bytes whole;
+  framer.feed({}, bytes);
+  while (const auto framed = framer.poll_packet()) {
+    if (!ConnectionMark::parse(framed->packet))  // Those are ours to make.
+      whole.insert(whole.end(), framed->packet.bytes().begin(), framed->packet.bytes().end());
+  }
+  return aligner.pass(repeater.pass(chooser.pass(std::move(whole))));
+}
+
+Bytes Stage::Stream::flush() {
+  Bytes rest = aligner.pass(repeater.flush());
+  std::ranges::copy(aligner.flush(), std::back_inserter(rest));
+  return rest;
+}
+
 Stage::Turn::Turn(Stage& stage, std::string who, std::function<void()> hang_up)
     : stage_(stage),
       id_(fmt::format("{:016x}", Reader{fresh_seed()}.u64())),
@@ -32,8 +48,7 @@ Stage::Turn::~Turn() {
   Stream& stream = stage_.stream_;
   heard_ = host_now() - kFalteringAfterSilence;  // So the next encoder waits.
   junk_bytes_ += stream.framer.held_bytes();
-  Bytes rest = stream.aligner.pass(stream.repeater.flush());
-  std::ranges::copy(stream.aligner.flush(), std::back_inserter(rest));
+  Bytes rest = stream.flush();
   if (!rest.empty()) stage_.spool_.await_room();
   stage_.spool_.write(std::move(rest));
   announce_clear_line(STDOUT_FILENO, std::nullopt);
@@ -52,16 +67,10 @@ Stage::Turn::~Turn() {
 void Stage::Turn::write(ByteView bytes, Instant due) {
   heard_ = kNever;
   Stream& stream = stage_.stream_;
-  Bytes whole;
   const std::uint64_t junk_before = stream.framer.junk_bytes();
-  stream.framer.feed({}, bytes);
-  while (const auto framed = stream.framer.poll_packet()) {
-    if (!ConnectionMark::parse(framed->packet))  // Those are ours to make.
-      whole.insert(whole.end(), framed->packet.bytes().begin(), framed->packet.bytes().end());
-  }
-  junk_bytes_ += stream.framer.junk_bytes() - junk_before;
   const bool had_added = stream.repeater.has_added();
-  stage_.spool_.write(stream.aligner.pass(stream.repeater.pass(stream.chooser.pass(std::move(whole)))), due);
+  stage_.spool_.write(stream.pass(bytes), due);
+  junk_bytes_ += stream.framer.junk_bytes() - junk_before;
   if (const auto complaint = stream.chooser.poll_complaint()) tell(*complaint);
   if (stream.repeater.has_added() && !had_added)
     tell(fmt::format("the keyframes of {} lack their parameter sets (SPS and PPS), so mixcast adds them",
@@ -141,9 +150,20 @@ std::unique_ptr<Stage::Turn> Stage::claim_since(const std::string& who, std::opt
   return turn;
 }
 
-bool Stage::is_taken() {
+// Their marks have the present time. An earlier one could say that the origin had got that far.
+void Stage::log_successors(const std::vector<Bytes>& streams) {
+  Bytes tail;
+  for (const Bytes& bytes : streams) {
+    Stream stream{.chooser = ProgramChooser{plan_.programs}};
+    for (const Bytes& part : {ConnectionMark{.at = host_now()}.packet(), stream.pass(bytes), stream.flush()})
+      tail.insert(tail.end(), part.begin(), part.end());
+  }
+  spool_.log_ahead(std::move(tail));
+}
+
+bool Stage::is_taken(Duration within) {
   const std::lock_guard lock{mutex_};
-  return turn_ != nullptr && !turn_->silent();
+  return turn_ != nullptr && turn_->silence() < within;
 }
 
 bool Stage::turns_away(const std::string& who) {

@@ -56,8 +56,7 @@ class Stage {
     void write_patiently(ByteView bytes);
     // The same for one that the network holds back for a moment without a loss.
     void write_in_time(ByteView bytes);
-    // Something that has arrived cannot be passed on. The export will say so.
-    void note_loss() { stage_.spool_.mark({ConnectionMark::Kind::kInputMissing, host_now()}, false); }
+    void note_loss() { stage_.note_loss(); }
     // Tells the origin whether more has arrived than has been written, so that an End waits for it.
     void expect_more(bool waits) { stage_.spool_.expect_more(Spool::Place::kSocket, waits); }
     // The same for input that a converter holds, until the turn ends.
@@ -104,10 +103,16 @@ class Stage {
   // For a sender without a connection, whose first bytes came at `since`, or at a time that is not known. If
   // it had the last turn too, it goes on with the same stream.
   [[nodiscard]] std::unique_ptr<Turn> claim_since(const std::string& who, std::optional<Instant> since);
+  // Something that has arrived, or was offered, cannot be passed on. The export will say so.
+  void note_loss() { spool_.note_loss(); }
+  void hurry() { spool_.hurry(); }
   // Like Turn::expect_more(), but it lasts from one such sender to the next.
   void expect_datagrams(bool wait) { spool_.expect_more(Spool::Place::kDatagrams, wait); }
-  // Whether a publisher is on that need not yield.
-  [[nodiscard]] bool is_taken();
+  // Logs the streams of those that would follow the publisher. So a
+  // crash loses none of them, and if the publisher speaks again they are forgotten.
+  void log_successors(const std::vector<Bytes>& streams);
+  // Whether a publisher is on that has been heard within that time.
+  [[nodiscard]] bool is_taken(Duration within = kYieldAfterSilence);
   // Before claim(), for a caller that will not try again: waits until a faltering publisher speaks, has left
   // or must yield.
   void wait_while_faltering();
@@ -132,6 +137,9 @@ class Stage {
     ParameterSetRepeater repeater;
     KeyframeAligner aligner;
     std::string sender;  // If it has no connection.
+
+    [[nodiscard]] Bytes pass(ByteView bytes);
+    [[nodiscard]] Bytes flush();
   };
 
   // Tells a refusal if another publisher stays.

@@ -17,6 +17,8 @@ constexpr Duration kLongestWait = kYieldAfterSilence + kFalteringAfterSilence;
 constexpr std::size_t kMostWaitingBytes = 32 << 20;
 constexpr std::size_t kMostWaiting = 32'768;
 constexpr int kLookMs = 50;
+// What waits is due on the disk within 0.4 s, like all input.
+constexpr Duration kLongestUnlogged = 150ms;
 constexpr std::string_view kNotListed =
     "UDP has no key, and this sender is not listed. If it is your encoder, add ?from=IP to --input";
 
@@ -52,6 +54,8 @@ class UdpPublisher {
     if (socket_is_empty && turn_ && turn_->silent()) turn_.reset();
     if (!turn_ && !waiting_.empty() && !stage_.is_taken()) hand_over();
     while (!turn_ && !waiting_.empty() && now - waiting_.front().arrived > kLongestWait) refuse_oldest();
+    if (waiting_.empty() || now < std::max(waiting_.front().arrived, logged_at_) + kLongestUnlogged) return;
+    if (socket_is_empty && !stage_.is_taken(kLongestUnlogged)) log_successors(now);
   }
 
   void expect_more(bool in_socket) { stage_.expect_datagrams(turn_ && (in_socket || is_awaited())); }
@@ -62,10 +66,29 @@ class UdpPublisher {
   [[nodiscard]] bool is_awaited() const {
     return turn_ && !waiting_.empty() && (turn_->falters() || !spares_.any_ran_until(last_on_air_));
   }
+  [[nodiscard]] bool may_succeed(const Datagram& each) const {
+    return !spares_.ran_until(each.from, last_on_air_) && std::ranges::count(each.bytes, kTsSyncByte) > 0;
+  }
   [[nodiscard]] auto find_successor() const {
-    return std::ranges::find_if(waiting_, [&](const Datagram& each) {
-      return !spares_.ran_until(each.from, last_on_air_) && std::ranges::count(each.bytes, kTsSyncByte) > 0;
-    });
+    return std::ranges::find_if(waiting_, std::bind_front(&UdpPublisher::may_succeed, this));
+  }
+  // One that began before its predecessor's last datagram is a spare.
+  void log_successors(Instant now) {
+    logged_at_ = now;
+    std::map<Address, Instant> last_heard;
+    for (const Datagram& each : waiting_) last_heard[each.from] = each.arrived;
+    std::vector<Bytes> streams;
+    std::optional<Address> sender;
+    for (const Datagram& each : waiting_) {
+      if (each.from != sender && sender && each.arrived < last_heard[*sender]) last_heard.erase(each.from);
+      if (each.from != sender && (!last_heard.contains(each.from) || !may_succeed(each))) continue;
+      if (std::exchange(sender, each.from) != each.from) streams.emplace_back();
+      Bytes& stream = streams.back();
+      const bool is_in_mid_packet = stream.size() % kTsPacketBytes != 0;
+      std::ranges::copy(is_in_mid_packet ? ByteView{each.bytes} : without_rtp_header(each.bytes),
+                        std::back_inserter(stream));
+    }
+    stage_.log_successors(streams);
   }
   // By the times of arrival, so that the silence of one that has waited is not waited for again.
   void let_successors_in(Instant now) {
@@ -123,6 +146,7 @@ class UdpPublisher {
   std::deque<Datagram> waiting_;  // Of other senders.
   std::size_t waiting_bytes_ = 0;
   Instant next_refusal_ = kLongAgo;
+  Instant logged_at_ = kLongAgo;
 };
 
 // Of the datagram that was read last. The first call turns the kernel's stamps on.

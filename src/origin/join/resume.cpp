@@ -52,7 +52,7 @@ std::vector<int> lower_rungs(ByteView media, int main_pid) {
   ProgramTables tables;
   for (const TsPacket packet : ts_packets(media)) tables.observe(packet);
   const std::vector<ElementaryStream> videos = tables.videos();
-  if (!labelled_rungs(videos).empty()) return {};
+  if (is_labelled_as(Rungs::kTranscoded, videos)) return {};
   std::vector<int> pids;
   for (const ElementaryStream& video : videos) {
     if (video.pid != main_pid) pids.push_back(video.pid);

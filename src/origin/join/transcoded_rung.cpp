@@ -16,7 +16,8 @@ constexpr std::int64_t kFurthestMove = 9 * kTsTicksPerSecond;
 bool is_transcoded(std::span<const ElementaryStream> videos) {
   // Before ladders had labels, only this PID of the first rung told it.
   constexpr int kUnlabelledRungPid = 0x1e00;
-  return !labelled_rungs(videos).empty() || (videos.size() > 1 && videos[1].pid == kUnlabelledRungPid);
+  return is_labelled_as(Rungs::kTranscoded, videos) ||
+         (videos.size() > 1 && videos[1].pid == kUnlabelledRungPid);
 }
 
 bool TranscodedRung::admits(const TsPacket& packet) {

@@ -121,7 +121,8 @@ void Publisher::release(Instant now, Instant until) {
     out.segment = std::move(split->segment);
     if (!ladder_.empty()) {
       out.segment.keyframe = split->switch_point;
-      out.versions = std::move(split->versions);
+      if (!out.segment.media.empty())
+        out.versions = std::move(split->versions);  // Or it has waited too long.
     }
     origin_->tell_trackers(out.segment.id);
     out.segment.dealing = origin_->publish(now, out.segment, out.versions);

@@ -47,7 +47,7 @@ Vitals tracker_vitals(const Tracker& tracker, const AudienceSummary& all, const 
   int edges_room = 0;
   for (const tracking::EdgeReport& edge : edges) {
     edges_sending.bits_per_second += edge.sending.bits_per_second;
-    for (const int room : edge.rooms) edges_room += room;
+    for (const int room : edge.rooms) edges_room += edge.serves.empty() ? room : 0;
   }
   Vitals vitals{
       {{"tracker_sent_bytes_total", "Whole IP packets sent.", stats.bytes_sent},

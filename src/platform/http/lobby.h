@@ -9,7 +9,8 @@ namespace mixcast::http {
 //
 // Nobody can be told to go elsewhere before a handshake, so a rush is queued, and not hung up on. Sites take
 // turns. A few callers are let in between the thread's other work, while handshakes stay within their share
-// of its time.
+// of its time. One that has waited long goes behind the others: it is about to give up, which would waste
+// its handshake, and in a long queue that would be every handshake.
 class Lobby {
  public:
   static constexpr double kMostShare = 0.6;
@@ -25,9 +26,16 @@ class Lobby {
  private:
   Task serve();
   void let_some_in();
+  [[nodiscard]] Connection* next_caller(Instant now);
 
   FairTable<Connection*> places_;
-  FairQueue<Connection*> turns_{Rate::kbps(1'000'000), 0};  // Its rate never binds.
+  struct Caller {
+    Connection* connection;
+    Instant came;
+  };
+  // Their rates never bind.
+  FairQueue<const Caller*> turns_{Rate::kbps(1'000'000), 0};
+  FairQueue<const Caller*> overdue_{Rate::kbps(1'000'000), 0};
   double share_ = kMostShare;
   Duration credit_{};
   Duration charged_{};  // Of time_in_handshakes().

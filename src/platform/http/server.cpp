@@ -31,7 +31,8 @@ tcp::endpoint to_endpoint(const Address& address) {
 std::deque<Worker> make_workers(Service& service, const ServerOptions& options) {
   std::deque<Worker> workers;
   for (int i = 0; i < options.threads; ++i)
-    workers.emplace_back(service, std::max(options.max_connections / options.threads, 1));
+    workers.emplace_back(service, std::max(options.max_connections / options.threads, 1),
+                         options.max_waiting / options.threads);
   return workers;
 }
 

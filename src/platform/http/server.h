@@ -41,6 +41,8 @@ struct ServerOptions {
   // In all. By default 64, or for a public server half of the usual limit on open files: strangers must not
   // take those that an archive needs.
   int max_connections = is_public ? 512 : 64;
+  // So many more may wait for their TLS handshakes, at a few kB each. With none, those who wait count above.
+  int max_waiting = 0;
   // Unless it is zero, requests may have a body and any method. Otherwise only GET, HEAD and POST are served.
   std::size_t max_body_bytes = 0;
 };

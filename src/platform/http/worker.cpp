@@ -13,8 +13,8 @@
 namespace mixcast::http {
 namespace {
 
-// About as many as get their turns before they give up.
-constexpr int kMostCallers = 2000;
+// Longer than a full lobby takes, and than most clients wait.
+constexpr Duration kLobbyLimit = 30s;
 constexpr std::size_t kTlsHandshakeBytes = 5000;  // With a chain of certificates.
 constexpr Duration kRequestLimit = 5s;
 constexpr Duration kBodyLimit = 20s;
@@ -100,19 +100,15 @@ asio::awaitable<std::size_t> wait_for_bytes(Connection& connection, const Arrivi
 
 }  // namespace
 
-Worker::Worker(Service& service, int max_connections)
-    : service_(service), places_(max_connections), lobby_(kMostCallers) {
+Worker::Worker(Service& service, int max_connections, int max_waiting)
+    : service_(service),
+      places_(max_connections),
+      waits_without_place_(service.is_secure && max_waiting > 0),
+      lobby_(waits_without_place_ ? max_waiting : max_connections) {
   sweep();
 }
 
-// Idle connections give way to anyone, since their clients just come again. A stream has a
-// viewer behind it, and gives way only to a site that holds fewer.
 void Worker::adopt(tcp::socket socket, const Address& caller) {
-  const Address site{caller.ip};
-  const bool would_cut_stream = places_.is_full() && (*places_.next_to_go())->is_lasting();
-  Connection* idle = would_cut_stream ? idlest(site) : nullptr;
-  if (would_cut_stream && idle == nullptr && !places_.has_room_for(site)) return;
-  if (idle != nullptr && places_.remove(idle)) idle->reset();
   const auto forget = [this](Connection* ended) {
     places_.remove(ended);
     connections_.erase(ended);
@@ -121,8 +117,20 @@ void Worker::adopt(tcp::socket socket, const Address& caller) {
   std::shared_ptr<Connection> connection{new Connection{std::move(socket), caller, service_.make_transport},
                                          forget};
   connections_.insert(connection.get());
-  if (const auto evicted = places_.add(site, connection.get())) (*evicted)->reset();
-  asio::co_spawn(context_, converse(std::move(connection)), asio::detached);
+  if (waits_without_place_ || take_place(*connection))
+    asio::co_spawn(context_, converse(std::move(connection)), asio::detached);
+}
+
+// Idle connections give way to anyone, since their clients just come again. A stream has a
+// viewer behind it, and gives way only to a site that holds fewer.
+bool Worker::take_place(Connection& connection) {
+  const Address site{connection.caller().ip};
+  const bool would_cut_stream = places_.is_full() && (*places_.next_to_go())->is_lasting();
+  Connection* idle = would_cut_stream ? idlest(site) : nullptr;
+  if (would_cut_stream && idle == nullptr && !places_.has_room_for(site)) return false;
+  if (idle != nullptr && places_.remove(idle)) idle->reset();
+  if (const auto evicted = places_.add(site, &connection)) (*evicted)->reset();
+  return true;
 }
 
 // What gives way to that site in place of a stream, or null. While one site hoards places, it must not push
@@ -188,8 +196,10 @@ void Worker::measure_cpu() {
 }
 
 Task Worker::shake_hands(Connection& connection) {
-  connection.set_deadline(steady_now() + kRequestLimit);
+  connection.set_deadline(steady_now() + kLobbyLimit);
   co_await lobby_.wait_for_turn(connection);
+  if (waits_without_place_ && connection.is_open() && !take_place(connection)) connection.close();
+  if (!connection.is_open()) co_return;
   connection.set_deadline(kNever);
   co_await pacer_.wait_for_turn(connection, kTlsHandshakeBytes);
   connection.set_deadline(steady_now() + kRequestLimit);

@@ -30,7 +30,7 @@ struct Service {
 // One thread's connections, from their first byte to their last. Only that thread may call it.
 class Worker {
  public:
-  Worker(Service& service, int max_connections);
+  Worker(Service& service, int max_connections, int max_waiting);
 
   void adopt(tcp::socket socket, const Address& caller);
   void limit_rate(Rate rate) { pacer_.set_rate(rate); }
@@ -45,6 +45,7 @@ class Worker {
   }
 
  private:
+  [[nodiscard]] bool take_place(Connection& connection);
   [[nodiscard]] Connection* idlest(const Address& site) const;
   void sweep();
   void measure_cpu();
@@ -65,6 +66,7 @@ class Worker {
   Pacer pacer_;
   Pacer bulk_pacer_;
   int bulk_waiters_ = 0;
+  bool waits_without_place_;
   Lobby lobby_;
   std::atomic<std::uint64_t> bytes_sent_ = 0;
   std::atomic<std::uint64_t> bulk_bytes_ = 0;

@@ -197,6 +197,8 @@ UdpSocket::UdpSocket(Fd fd, bool v4)
   for (std::size_t i = 0; i < kBatch; ++i) in_->prepare(i, kMaxDatagram, true);
 }
 
+bool UdpSocket::allow_broadcasts() { return set_option(fd_, SOL_SOCKET, SO_BROADCAST, 1); }
+
 UdpSocket::UdpSocket(UdpSocket&&) noexcept = default;
 UdpSocket::~UdpSocket() = default;
 

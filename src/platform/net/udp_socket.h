@@ -35,6 +35,7 @@ class UdpSocket {
 
   [[nodiscard]] int fd() const { return fd_.get(); }
   [[nodiscard]] Address local_address() const;
+  [[nodiscard]] bool allow_broadcasts();
 
   // Valid until the next call. Fewer than kBatch means that the socket is empty. One that was too long comes
   // empty.

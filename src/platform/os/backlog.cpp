@@ -8,12 +8,25 @@
 #include <filesystem>
 #include <fstream>
 #include <optional>
+#include <set>
+#include <vector>
 
 namespace mixcast {
 namespace {
 
-// Each is a lock on one byte. The last three are the reader's, whose end allows only a read lock.
-enum Sign : off_t { kBacklog, kWriter, kLateness, kClearLine, kWatchedLine, kDelay, kHurry, kEnd, kDoubt };
+// Each is a lock on one byte. The last four are the reader's, whose end allows only a read lock.
+enum Sign : off_t {
+  kBacklog,
+  kWriter,
+  kLateness,
+  kClearLine,
+  kWatchedLine,
+  kDelay,
+  kHurry,
+  kEnd,
+  kDoubt,
+  kStandby
+};
 
 void set_sign(int end, Sign sign, bool raised) {
   struct flock lock {};
@@ -45,6 +58,36 @@ bool has_waking_thread(pid_t process) {
   return false;
 }
 
+struct SocketRow {
+  unsigned port = 0;
+  unsigned state = 0;
+  unsigned long unread = 0;
+};
+
+// Of that process, in the kernel's table `name` and that for IPv6.
+std::vector<SocketRow> sockets_of(pid_t process, const std::string& name) {
+  const std::string folder = "/proc/" + std::to_string(process);
+  std::set<std::string> open;
+  std::error_code error;
+  std::error_code ignored;
+  for (std::filesystem::directory_iterator fd{folder + "/fd", error}; !error && fd != end(fd);
+       fd.increment(error))
+    open.insert(std::filesystem::read_symlink(fd->path(), ignored));
+  std::vector<SocketRow> rows;
+  for (const char* family : {"", "6"}) {
+    std::ifstream table{folder + "/net/" + name + family};
+    for (std::string line; std::getline(table, line);) {
+      SocketRow row;
+      unsigned long inode = 0;
+      if (std::sscanf(line.c_str(), "%*s %*[^:]:%x %*s %x %*x:%lx %*s %*s %*s %*s %lu", &row.port, &row.state,
+                      &row.unread, &inode) == 4 &&
+          open.contains("socket:[" + std::to_string(inode) + "]"))
+        rows.push_back(row);
+    }
+  }
+  return rows;
+}
+
 }  // namespace
 
 std::size_t spool_room() {
@@ -71,7 +114,22 @@ bool writer_has_work(int reading) {
   for (int look = 0; writer && look < 2; ++look) {
     if (has_waking_thread(*writer)) return true;
   }
-  return false;
+  return writer_has_unread_input(reading);
+}
+
+bool writer_has_unread_input(int reading) {
+  constexpr unsigned kListening = 0x0a;
+  constexpr unsigned long kLeastBytes = 2048;  // Less may be a caller's greeting, which has to wait its turn.
+  const auto writer = holder_of(reading, kWriter);
+  if (!writer) return false;
+  if (std::ranges::any_of(sockets_of(*writer, "udp"), &SocketRow::unread)) return true;
+  const std::vector<SocketRow> tcp = sockets_of(*writer, "tcp");
+  return std::ranges::any_of(tcp, [&](const SocketRow& each) {
+    const auto has_accepted_it = [&](const SocketRow& other) {
+      return other.state == kListening && other.port == each.port;
+    };
+    return each.unread >= kLeastBytes && std::ranges::any_of(tcp, has_accepted_it);
+  });
 }
 
 void announce_lateness(int writing, bool late) { set_sign(writing, kLateness, late); }
@@ -103,6 +161,10 @@ bool end_is_announced(int writing) { return holder_of(writing, kEnd).has_value()
 void announce_doubt(int reading, bool holds_input) { set_sign(reading, kDoubt, holds_input); }
 
 bool doubt_is_announced(int writing) { return holder_of(writing, kDoubt).has_value(); }
+
+void announce_standby(int reading, bool stands_by) { set_sign(reading, kStandby, stands_by); }
+
+bool standby_is_announced(int writing) { return holder_of(writing, kStandby).has_value(); }
 
 std::size_t unread_bytes(int fd) {
   int unread = 0;

@@ -21,8 +21,10 @@ void announce_backlog(int writing, bool waits);
 [[nodiscard]] bool backlog_is_announced(int reading);
 // A writer that gets no CPU announces nothing. So it makes itself known once, and the reader asks the kernel.
 void announce_writer(int writing);
-// Whether that writer has a thread that is not asleep. Ask this before the other two.
+// Whether that writer has a thread that is not asleep, or unread input. Ask this before the other two.
 [[nodiscard]] bool writer_has_work(int reading);
+// Whether bytes wait in its UDP sockets, or in the connections that it has accepted.
+[[nodiscard]] bool writer_has_unread_input(int reading);
 // For a writer that knows that what it writes was held up for long on its way there.
 void announce_lateness(int writing, bool late);
 [[nodiscard]] bool lateness_is_announced(int reading);
@@ -40,6 +42,9 @@ void announce_end(int reading);
 // The reader holds input back that it has read, and so has yet to store it.
 void announce_doubt(int reading, bool holds_input);
 [[nodiscard]] bool doubt_is_announced(int writing);
+// The reader stands by, and a partner publishes.
+void announce_standby(int reading, bool stands_by);
+[[nodiscard]] bool standby_is_announced(int writing);
 // In a pipe or a stream's socket.
 [[nodiscard]] std::size_t unread_bytes(int fd);
 

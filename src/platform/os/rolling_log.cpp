@@ -60,6 +60,12 @@ void RollingLog::add(ByteView bytes) {
   if (unwritten_.size() > kMostUnwrittenBytes) unwritten_.clear();
   unwritten_.insert(unwritten_.end(), bytes.begin(), bytes.end());
   added_ += bytes.size();
+  if (!bytes.empty()) tail_.clear();
+}
+
+void RollingLog::set_tail(Bytes tail) {
+  const std::lock_guard lock{mutex_};
+  tail_ = std::move(tail);
 }
 
 void RollingLog::run(const std::stop_token& stop) {
@@ -77,27 +83,54 @@ void RollingLog::run(const std::stop_token& stop) {
     is_last = stop.stop_requested();
     began = host_now();
     const Bytes bytes = std::exchange(unwritten_, {});
+    const Bytes tail = std::exchange(tail_, {});
     const std::uint64_t end = added_;
     lock.unlock();
     const std::uint64_t taken = end - std::min<std::uint64_t>(untaken_(), end);
-    if (std::exchange(written, end) + bytes.size() != end) begin_anew();
-    const Result<> outcome = write(bytes, end).and_then([&] { return taken < end ? sync() : Result<>{}; });
-    outcome ? remove_taken(taken) : begin_anew();
+    if (std::exchange(written, end) + bytes.size() != end || pending_.size() > kMostUnwrittenBytes)
+      begin_anew();
+    const bool is_retry = !pending_.empty();
+    pending_.insert(pending_.end(), bytes.begin(), bytes.end());
+    const Result<> outcome =
+        write(end, is_retry)
+            .and_then([&] { return tail.empty() ? Result<>{} : replace_tail(tail); })
+            .and_then([&] { return taken < end || !tail.empty() ? sync() : Result<>{}; });
+    // A backlog has no other copy, so it waits for room.
+    outcome || taken < end ? remove_taken(taken) : begin_anew();
     if (!outcome && on_failure_) std::exchange(on_failure_, nullptr)(outcome.error());
   }
 }
 
-Result<> RollingLog::write(ByteView bytes, std::uint64_t end) {
-  if (bytes.empty()) return {};
-  if (files_.empty() || host_now() - kFileLength > files_.back().began) {
-    files_.push_back({.path = folder_ / fmt::format("{}.ts", next_number_++), .began = host_now()});
+Result<> RollingLog::write(std::uint64_t end, bool is_retry) {
+  if (pending_.empty()) return {};
+  if (has_tail_ || files_.empty() || (!is_retry && host_now() - kFileLength > files_.back().began)) {
+    if (auto replaced = has_tail_ ? replace_tail(pending_) : Result<>{}; !replaced) return replaced;
+    if (std::exchange(has_tail_, false)) pending_.clear();
+    files_.push_back({.path = next_path(), .began = host_now()});
+    ++next_number_;
     has_new_file_ = true;
   }
   File& file = files_.back() = {files_.back().path, end, files_.back().began};
   const Fd fd{::open(file.path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644)};
-  if (!fd || !write_all(fd.get(), bytes)) return fail_errno("cannot write {}", file.path.string());
+  for (ssize_t count = 0; !pending_.empty(); pending_.erase(pending_.begin(), pending_.begin() + count)) {
+    count = fd ? TEMP_FAILURE_RETRY(::write(fd.get(), pending_.data(), pending_.size())) : -1;
+    if (count <= 0) return fail_errno("cannot write {}", file.path.string());
+  }
   return {};
 }
+
+// In one step, so that a crash leaves the one or the other.
+Result<> RollingLog::replace_tail(ByteView bytes) {
+  const Path draft = folder_ / "draft";
+  const Fd fd{::open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0644)};
+  if (!fd || !write_all(fd.get(), bytes) || fdatasync(fd.get()) != 0 ||
+      ::rename(draft.c_str(), next_path().c_str()) != 0)
+    return fail_errno("cannot write {}", next_path().string());
+  has_tail_ = has_new_file_ = true;
+  return {};
+}
+
+Path RollingLog::next_path() const { return folder_ / fmt::format("{}.ts", next_number_); }
 
 // All of them, since whoever adopts the log must find in it where the reader had got to.
 Result<> RollingLog::sync() {
@@ -119,6 +152,8 @@ void RollingLog::remove_taken(std::uint64_t taken) {
 // A number is skipped, since a power cut may bring removed files back.
 void RollingLog::begin_anew() {
   for (const File& file : std::exchange(files_, {})) ::unlink(file.path.c_str());
+  pending_.clear();
+  if (std::exchange(has_tail_, false)) ::unlink(next_path().c_str());
   ++next_number_;
 }
 

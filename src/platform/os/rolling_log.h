@@ -27,6 +27,8 @@ class RollingLog {
 
   // It never blocks.
   void add(ByteView bytes);
+  // What the stream would go on with, if nothing else came. It stands until the next call, or the next bytes.
+  void set_tail(Bytes tail);
 
  private:
   struct File {
@@ -38,7 +40,9 @@ class RollingLog {
   };
 
   void run(const std::stop_token& stop);
-  Result<> write(ByteView bytes, std::uint64_t end);
+  Result<> write(std::uint64_t end, bool is_retry);
+  Result<> replace_tail(ByteView bytes);
+  [[nodiscard]] Path next_path() const;
   Result<> sync();
   void remove_taken(std::uint64_t taken);
   void begin_anew();
@@ -46,14 +50,17 @@ class RollingLog {
   const Path folder_;
   const Untaken untaken_;
   std::function<void(const std::string&)> on_failure_;
-  std::mutex mutex_;  // For the next three.
+  std::mutex mutex_;  // For the next four.
   std::condition_variable_any stopped_;
   Bytes unwritten_;
   std::uint64_t added_;
+  Bytes tail_;  // Unwritten.
 
   std::deque<File> files_;
   long next_number_ = 0;
   bool has_new_file_ = false;  // Whose name is not synced.
+  Bytes pending_;              // The disk has refused them so far.
+  bool has_tail_ = false;      // Under the next file's name.
   std::jthread thread_{std::bind_front(&RollingLog::run, this)};
 };
 

@@ -29,7 +29,8 @@ void Source::mix(Random& random, ByteSpan row) const {
 
 void Source::systematic(int index, ByteSpan row) const {
   systematic_factors(index, row.first(shape_.blocks));
-  fill_payload(row);
+  if (index >= shape_.blocks) return fill_payload(row);
+  copy_bytes({blocks_ + index * shape_.block_bytes, shape_.block_bytes}, row.subspan(shape_.blocks));
 }
 
 bool Source::explains(ByteView row) const {

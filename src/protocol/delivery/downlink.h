@@ -21,6 +21,14 @@ class Downlink {
     queued_ = now - sent;
   }
 
+  // The page's thread has not run since `due`. It reads as late, which says nothing about the line. Hold-ups
+  // add up, and it catches up at half the pace of the time in which it runs.
+  void note_held_up(Instant now, Instant due) {
+    const Instant from = std::max(due, held_up_at_);
+    held_up_ = std::min(held_up(from) + (now - from), kMostHeldUp);
+    held_up_at_ = now;
+  }
+
   void note_bytes(Instant now, std::int64_t bytes) {
     const bool is_full = queued(now) > kQueueBegins;
     if (!is_full || since_ == kNever) {
@@ -40,6 +48,11 @@ class Downlink {
     return Rate::of(bytes_, now - since_);
   }
 
+  [[nodiscard]] Duration queued(Instant now) const {
+    const Duration late = std::max(queued_, now - std::min(next_clock_, now));
+    return std::max<Duration>(late - held_up(now), 0ms);
+  }
+
  private:
   static constexpr Duration kClockPeriod = 250ms;
   static constexpr Duration kQueueBegins = 80ms;
@@ -48,11 +61,14 @@ class Downlink {
   static constexpr Duration kMostSpan = 2000ms;  // Beyond it, the older half is forgotten.
   // The first bytes that are late may have been held back for any time, and are not counted.
   static constexpr Duration kBurst = 50ms;
+  static constexpr Duration kMostHeldUp = 1000ms;  // So a busy page still finds a narrow line.
 
-  [[nodiscard]] Duration queued(Instant now) const {
-    return std::max(queued_, now - std::min(next_clock_, now));
+  [[nodiscard]] Duration held_up(Instant now) const {
+    return std::max<Duration>(held_up_ - (now - held_up_at_) / 2, 0ms);
   }
 
+  Duration held_up_{};
+  Instant held_up_at_ = kLongAgo;
   Instant next_clock_ = kNever;
   Duration queued_{};
   // The count begins with bytes that are late, so a line that only stops is not measured.

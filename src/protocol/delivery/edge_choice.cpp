@@ -39,9 +39,19 @@ bool EdgeChoice::add() {
   return true;
 }
 
+void EdgeChoice::prefer(Instant now, EdgeId edge) {
+  if (edge >= edges_.size() || std::exchange(edges_[edge].is_inside, true)) return;
+  // They would only send us there too, and that is no failure of theirs.
+  for (Edge& other : edges_) {
+    if (!other.is_inside && other.stream && !other.stream->is_heard()) hang_up(other);
+  }
+  tend(now);
+}
+
 void EdgeChoice::open(Instant now, int at_once) {
   if (is_open()) return tend(now);
   next_tend_ = now + kTick;
+  if (connect_inside(now)) return;
   while (at_once > 0 && connect_next(now)) --at_once;
 }
 
@@ -71,6 +81,7 @@ void EdgeChoice::tend(Instant now) {
     const Duration patience = stream->is_heard() || !was_served_ ? kDead : kUnanswered;
     if (now - std::max(stream->opened, stream->heard) > patience) note_failure(now, edge, {});
   }
+  connect_inside(now);
   if (!has_hope(now)) connect_next(now);
 }
 
@@ -109,7 +120,9 @@ void EdgeChoice::note_heard(Instant now, Stream& stream) {
   edge.reason.reset();
   edge.has_served = was_served_ = true;
   if (stream.downlink.bandwidth(now)) line_full_ = now;
-  if (is_useful(now, stream)) keep_only(now, &stream);
+  // An edge inside takes over only with video.
+  const bool is_unproven = edge.is_inside && stream.video == kLongAgo;
+  if (is_useful(now, stream) && !is_unproven) keep_only(now, &stream);
 }
 
 void EdgeChoice::note_video(Instant now, Stream& stream, Rung rung) {
@@ -161,10 +174,21 @@ void EdgeChoice::connect(Instant now, Edge& edge) {
 bool EdgeChoice::connect_next(Instant now) {
   Edge* next = nullptr;
   for (Edge& edge : edges_) {
-    if (!edge.stream && now >= edge.retry_at && (next == nullptr || edge.turn < next->turn)) next = &edge;
+    if (!edge.stream && now >= edge.retry_at && (next == nullptr || edge.goes_before(*next))) next = &edge;
   }
   if (next != nullptr) connect(now, *next);
   return next != nullptr;
+}
+
+// One at a time. Returns whether it has asked one that is worth waiting for.
+bool EdgeChoice::connect_inside(Instant now) {
+  Edge* next = nullptr;
+  for (Edge& edge : edges_) {
+    if (edge.is_inside && edge.stream) return false;
+    if (edge.is_inside && now >= edge.retry_at && (next == nullptr || edge.turn < next->turn)) next = &edge;
+  }
+  if (next != nullptr) connect(now, *next);
+  return next != nullptr && !next->reason;
 }
 
 void EdgeChoice::hang_up(Edge& edge) {
@@ -192,7 +216,8 @@ void EdgeChoice::note_failure(Instant now, Edge& edge, Refusal refusal) {
 
 // Returns the mean wait before the next try.
 Duration EdgeChoice::count_failure(Edge& edge, Refusal refusal) const {
-  const bool is_silent = was_served_ && refusal.reason == Reason::kLost && !edge.stream->is_heard();
+  const bool is_silent =
+      was_served_ && !edge.is_inside && refusal.reason == Reason::kLost && !edge.stream->is_heard();
   const bool waits =
       refusal.reason == Reason::kWaiting || (refusal.reason == Reason::kFull && edge.stream->is_confined);
   const int counted = std::min(edge.failures, is_silent ? kMostSilentFailures
@@ -209,6 +234,11 @@ Duration EdgeChoice::count_failure(Edge& edge, Refusal refusal) const {
 void EdgeChoice::keep_only(Instant now, const Stream* winner) {
   for (Edge& edge : edges_) {
     if (!edge.stream || edge.stream.get() == winner) continue;
+    if (edge.is_inside && (winner == nullptr || !edges_[winner->edge].is_inside)) {
+      const bool is_late = !edge.stream->is_heard() && now - edge.stream->opened > kNextEdge;
+      if (!is_useful(now, *edge.stream) || (winner == nullptr && is_late)) note_failure(now, edge, {});
+      if (winner != nullptr || !edge.stream) continue;
+    }
     if (!is_useful(now, *edge.stream)) videoless_ = std::min(videoless_ + 1, kMostNoVideoDoublings);
     hang_up(edge);
     if (winner != nullptr) edge.turn = ++turns_;
@@ -223,6 +253,8 @@ bool EdgeChoice::has_hope(Instant now) const {
   const Duration turn = refused() ? spread : std::min<Duration>(kNextEdge * asked, spread);
   return std::ranges::any_of(edges_, [&](const Edge& edge) {
     const Stream* stream = edge.stream.get();
+    // A guest may share the network's address, and never reach its edge.
+    if (edge.is_inside && edge.reason) return false;
     return stream != nullptr && is_useful(now, *stream) &&
            (now - stream->heard < kSuspect || now - stream->opened < turn || now - line_full_ < kDraining);
   });

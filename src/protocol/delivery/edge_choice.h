@@ -6,6 +6,7 @@
 #include "protocol/delivery/downlink.h"
 #include "protocol/delivery/driver.h"
 #include "protocol/delivery/edge_clock.h"
+#include "protocol/delivery/keyframe_gauge.h"
 
 namespace mixcast::delivery {
 
@@ -25,6 +26,7 @@ struct Stream {
   std::optional<Refusal> leaving;  // Why the edge is about to close it, once it has said so.
   EdgeClock clock;
   Downlink downlink;
+  KeyframeGauge keyframes;
 
   [[nodiscard]] bool is_heard() const { return heard != kLongAgo; }
   [[nodiscard]] bool names_rung() const { return !rung_options.starts_with("rung=auto&"); }
@@ -47,6 +49,8 @@ class EdgeChoice {
 
   // It is tried after those that are known. False if there are too many.
   bool add();
+  // That edge is inside the page's network, so it is asked first, and again while another serves.
+  void prefer(Instant now, EdgeId edge);
   // If it was closed, it asks so many edges at once.
   void open(Instant now, int at_once);
   void close(Instant now);
@@ -83,11 +87,18 @@ class EdgeChoice {
     Instant retry_at = kLongAgo;
     std::optional<Refusal::Reason> reason;
     bool has_served = false;
+    bool is_inside = false;
     std::unique_ptr<Stream> stream;
+
+    [[nodiscard]] bool goes_before(const Edge& other) const {
+      const bool is_preferred = is_inside && !reason;
+      return is_preferred != (other.is_inside && !other.reason) ? is_preferred : turn < other.turn;
+    }
   };
 
   void connect(Instant now, Edge& edge);
   bool connect_next(Instant now);
+  bool connect_inside(Instant now);
   void hang_up(Edge& edge);
   void note_failure(Instant now, Edge& edge, Refusal refusal);
   void keep_only(Instant now, const Stream* winner);

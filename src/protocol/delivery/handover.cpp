@@ -25,7 +25,8 @@ Handover::Handover(Instant now, double luck)
 
 void Handover::review(Instant now, const MeshStatus& mesh, const Facts& facts) {
   const bool is_live = mesh.state == MeshStatus::State::kLive;
-  const bool fails = mesh.is_cut_off(now) || facts.was_frozen || mesh.is_stuck || now < lossy_until_;
+  const bool is_lost = carries_ ? mesh.runs_dry(now) : mesh.is_cut_off(now);
+  const bool fails = is_lost || facts.was_frozen || mesh.is_stuck || now < lossy_until_;
   if (is_live) live_ = now;
   if (mesh.is_stuck) stuck_ = now;
   if (!is_live || mesh.plays_streamed || fails) down_ = now;

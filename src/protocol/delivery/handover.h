@@ -3,9 +3,13 @@
 #include <array>
 
 #include "base/rung.h"
+#include "base/segment.h"
 #include "base/units.h"
 
 namespace mixcast::delivery {
+
+// For the page to hear of a hole, and for a stream to fill it.
+inline constexpr Duration kOpening = 900ms;
 
 // What the page's viewer last said of itself. By default there is none.
 struct MeshStatus {
@@ -22,9 +26,15 @@ struct MeshStatus {
   bool is_stuck = false;
   bool line_is_full = false;
   bool edge_is_lost = false;
+  Duration in_hand{};   // For which it can play on.
+  SegmentId needs = 0;  // From where a stream is to go on, since it holds all before. 0 if it holds nothing.
 
   // Neighbors speak several times a second, with or without video.
   [[nodiscard]] bool is_cut_off(Instant now) const { return now - heard > 500ms || edge_is_lost; }
+  // Most silences are hiccups of the page's own line, and end by themselves while the viewer still plays.
+  [[nodiscard]] bool runs_dry(Instant now) const {
+    return edge_is_lost || (is_cut_off(now) && in_hand < kOpening);
+  }
   // Whether it can be trusted to bring the rest of a keyframe interval.
   [[nodiscard]] bool is_sound(Instant now) const { return !is_cut_off(now) && !is_stuck && !plays_streamed; }
 };

@@ -48,6 +48,13 @@ void Reel::keep_to_longer_rung() {
   }
 }
 
+void Reel::cut_at_fork() {
+  const auto fork = std::ranges::adjacent_find(queue_, [](const Queued& one, const Queued& other) {
+    return one.id == other.id && one.keyframe && other.keyframe;
+  });
+  if (fork != queue_.end()) cut(fork->id);
+}
+
 const Queued* Reel::cut_point() const {
   const Queued* point = nullptr;
   for (const Queued& each : queue_) {
@@ -56,9 +63,20 @@ const Queued* Reel::cut_point() const {
   return point;
 }
 
+const Queued* Reel::last_joint(std::pair<SegmentId, SegmentId> ids, Rung rung) const {
+  const Queued* joint = nullptr;
+  for (const Queued& each : queue_) {
+    if (each.id >= ids.first && each.id <= ids.second && !each.from_mesh &&
+        (each.keyframe || each.rung == rung))
+      joint = &each;
+  }
+  return joint;
+}
+
 bool Reel::edge_has_other_rung(SegmentId id, Rung rung) const {
-  return std::ranges::any_of(
-      queue_, [&](const Queued& each) { return each.id == id && !each.from_mesh && each.rung != rung; });
+  return std::ranges::any_of(queue_, [&](const Queued& each) {
+    return each.id == id && !each.from_mesh && each.rung != rung && !each.keyframe;
+  });
 }
 
 const Queued* Reel::last_in_row(const Queued* played) const {

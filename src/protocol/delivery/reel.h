@@ -29,12 +29,16 @@ class Reel {
   // Forgets each keyframe of the mesh's from which it could not play on as far as from an edge's in another
   // rung.
   void keep_to_longer_rung();
+  // Forgets an edge's segments from the first keyframe that the mesh has brought in another rung.
+  void cut_at_fork();
 
   [[nodiscard]] bool empty() const { return queue_.empty(); }
   [[nodiscard]] const Queued& first() const { return queue_.front(); }
   [[nodiscard]] const Queued& newest() const { return queue_.back(); }
   // The newest keyframe that an edge has brought, if any.
   [[nodiscard]] const Queued* cut_point() const;
+  // Of an edge's segments with these numbers or between, the last that could follow one of that rung.
+  [[nodiscard]] const Queued* last_joint(std::pair<SegmentId, SegmentId> ids, Rung rung) const;
   // Whether an edge has brought this number in any other rung.
   [[nodiscard]] bool edge_has_other_rung(SegmentId id, Rung rung) const;
   // How far it can play on from `played`, or without that from a keyframe at its head. Null if not at all.

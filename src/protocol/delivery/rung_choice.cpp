@@ -55,9 +55,16 @@ void RungChoice::cap_at(Instant now, Rung rung) {
   capped_ = now;
 }
 
-void RungChoice::advance(Instant now, Rung rung) {
+void RungChoice::cap_at_lowest(Instant now) {
+  if (const Rung lowest = highest(kTopRung, 1, kAnyRate); lowest != kWholeStream) cap_at(now, lowest);
+}
+
+void RungChoice::advance(Instant now, Rung rung, std::optional<Rate> bursts) {
   const Duration rest = cap_ - 1 == failed_ ? failed_rest_ : kLeastRest;
   if (cap_ <= kTopRung || cap_ == kLowest || rung > cap_ || now - capped_ < rest) return;
+  if (const Offer* next = offer_of(offers_, cap_ - 1);
+      next != nullptr && bursts && *bursts < next->rate * kMargin)
+    return;
   --cap_;
   capped_ = climbed_ = now;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -29,7 +30,7 @@ struct Wish {
 
 // Which rung of a ladder the page takes from the HTTP stream (journal/page-ladder.md): the highest that the
 // wish, the server and the downlink allow. All that is known of the downlink, from the stream or from the
-// viewer, ends in one cap. Nothing tells that a downlink has widened, so a climb is the probe.
+// viewer, ends in one cap. Unless keyframes show that the downlink is still narrow, a climb is the probe.
 class RungChoice {
  public:
   // With `starts_low` it begins in the lowest rung, and climbs from there.
@@ -41,10 +42,12 @@ class RungChoice {
   // Returns whether `rung` is too much for the downlink. Another rung would have `left` to come.
   bool note_bandwidth(Instant now, Rung rung, Rate bandwidth, Duration left);
   void cap_at(Instant now, Rung rung);
+  void cap_at_lowest(Instant now);
   // The rest before a climb begins anew.
   void hold(Instant now) { capped_ = now; }
-  // Several times a second, with the rung that arrives.
-  void advance(Instant now, Rung rung);
+  // Several times a second, with the rung that arrives, and the rate at which its keyframes do if that is
+  // low.
+  void advance(Instant now, Rung rung, std::optional<Rate> bursts);
 
   // kWholeStream without a ladder.
   [[nodiscard]] Rung wanted() const;

@@ -26,6 +26,9 @@ constexpr Duration kFarBehind = 1000ms;  // Less than this is not worth a jump.
 constexpr std::size_t kLargeKeyframeBytes = 50'000;
 constexpr Duration kStartCushion = 200ms;
 constexpr Duration kLongestCushionWait = 800ms;  // From the first part of the keyframe.
+// The delay grows slowly, and the viewer's files and its takeover need about this much. So one joiner in four
+// waits a moment for its first picture, and is spared seconds of the stream (journal/rescues.md).
+constexpr Duration kFirstDelay = 1200ms;
 
 constexpr Duration kOldest = 5300ms;
 // The most delay and the oldest age leave room for so much doubt within promise 2.
@@ -113,6 +116,16 @@ std::optional<Splicer::Place> Splicer::wanted(Instant now) const {
   return Place{newest->id + 1, newest->rung};
 }
 
+std::optional<Splicer::Place> Splicer::needed(Instant now, SegmentId mesh_needs) const {
+  const auto next = wanted(now);
+  if (!next || next->rung != mesh_.rung || mesh_needs <= next->id) return next;
+  const Queued* joint = reel_.last_joint({next->id, mesh_needs}, next->rung);
+  const Queued* last = joint != nullptr ? reel_.last_in_row(joint) : nullptr;
+  if (last == nullptr || (last->rung == next->rung && last->id < mesh_needs))
+    return Place{mesh_needs, next->rung};
+  return Place{last->id + 1, last->rung};
+}
+
 Duration Splicer::buffer(Instant now) const { return last_ ? last_in_row()->paced_from + delay_ - now : 0ms; }
 
 Duration Splicer::until_cut(Instant now) const {
@@ -187,7 +200,7 @@ Instant Splicer::due_at(Instant now, const Queued& next) {
   if (!next.from_mesh && mesh_.id < next.id && !goes_on(next))
     return std::max(due, std::min(last_->paced_from + delay_ + kGapWait, mesh_.came + 2 * kGapWait));
   const bool leaves_mesh = last_->from_mesh && !next.from_mesh && next.rung != rung() && mesh_.id < next.id;
-  return leaves_mesh ? std::max(due, mesh_.came + kMeshPause) : due;
+  return leaves_mesh && mesh_is_sound_ ? std::max(due, mesh_.came + kMeshPause) : due;
 }
 
 Instant Splicer::due_after_gap(Instant now, const Queued& next) const {
@@ -203,7 +216,8 @@ Instant Splicer::due_as_first(Instant now, const Queued& next) const {
                              reel_.newest().paced_from - next.paced_from < kStartCushion;
   const Duration delay =
       std::min(std::min(fixed_delay_, kMostDelay) - kLongestLead, kMostDelay - excess_doubt(next));
-  return std::max(next.paced_from + delay, lacks_cushion ? next.came + kLongestCushionWait : now);
+  return std::max(next.paced_from + std::max(delay, keeps_buffer() ? kFirstDelay : 0ms),
+                  lacks_cushion ? next.came + kLongestCushionWait : now);
 }
 
 bool Splicer::goes_on(const Queued& next) const {

@@ -50,11 +50,17 @@ class Splicer {
   // Returns that one's number.
   std::optional<SegmentId> cut();
   // The mesh may go on in another rung than a keyframe that the stream leaves behind. So this forgets the
-  // first that the mesh has yet to bring, and all after it.
-  void leave_to_mesh() { reel_.cut_at_keyframe_after(mesh_.id); }
+  // first that the mesh has yet to bring, and all after it. So it does where the mesh has its own,
+  // since a later stream goes on from the viewer's rung.
+  void leave_to_mesh() {
+    reel_.cut_at_keyframe_after(mesh_.id);
+    reel_.cut_at_fork();
+  }
 
   [[nodiscard]] Instant next_due() const { return next_due_; }
   [[nodiscard]] Duration delay() const { return delay_; }
+  // At which the viewer plays.
+  [[nodiscard]] Duration mesh_age() const { return mesh_.age; }
   [[nodiscard]] Duration fixed_delay() const { return fixed_delay_; }
   [[nodiscard]] Rung rung() const { return last_ ? last_->rung : kWholeStream; }
   [[nodiscard]] bool playing(Instant now) const { return !ended_ && now - played_ < kLongestSilence; }
@@ -67,6 +73,8 @@ class Splicer {
   [[nodiscard]] bool mesh_suffices(Instant now) const;
   // The first segment that is missing, if it could still be played.
   [[nodiscard]] std::optional<Place> wanted(Instant now) const;
+  // The same, if the viewer holds all up to `mesh_needs` and is yet to play it.
+  [[nodiscard]] std::optional<Place> needed(Instant now, SegmentId mesh_needs) const;
   // Whether an edge has brought that segment, but in a rung that cannot follow.
   [[nodiscard]] bool has_other_rung_at(Place place) const {
     return reel_.edge_has_other_rung(place.id, place.rung);

@@ -26,6 +26,7 @@ constexpr Duration kMostViewersDelay = 2700ms;
 // A viewer that joins plays soon, so that the stream can end.
 constexpr Duration kJoiningViewersDelay = 700ms;
 constexpr Duration kViewersLead = 60ms;  // For a segment to pass from its thread to the page's.
+constexpr Duration kNearlyFull = 300ms;
 // An older first keyframe gives a buffer at once. After a fault it must be from before the fault's end, which
 // the page learns of late.
 constexpr Duration kStartAge = 2450ms;
@@ -43,11 +44,14 @@ Supply::Supply(Instant now, Driver& driver, bool has_edges)
       began_(now),
       mesh_connected_(now),
       doubt_patience_(kRemeasure),
-      has_edges_(has_edges) {}
+      has_edges_(has_edges) {
+  if (has_edges_) splicer_.set_least_delay(least_delay());
+}
 
 Supply::Verdict Supply::steer(Instant now, const MeshStatus& mesh) {
+  note_lateness(now);
   mesh_ = mesh;
-  splicer_.set_mesh_is_sound(mesh.is_sound(now));
+  splicer_.set_mesh_is_sound(handover_.carries() || (mesh.is_sound(now) && mesh_has_lead()));
   splicer_.tick(now);
   if (has_edges_) review_line(now);
   has_played_ = has_played_ || splicer_.playing(now);
@@ -56,7 +60,7 @@ Supply::Verdict Supply::steer(Instant now, const MeshStatus& mesh) {
   if (handover_.carries() || mesh.state == State::kRefused)
     edges_.close(now);
   else
-    edges_.open(now, 2);  // The first edge's death may be what has cut the mesh off.
+    edges_.open(now, mesh.is_cut_off(now) ? 2 : 1);  // The first edge's death may be what has cut it off.
   if (Stream* stream = edges_.current()) steer_rung(now, *stream);
   review_clock(now);
   review_stranding(now);
@@ -66,6 +70,7 @@ Supply::Verdict Supply::steer(Instant now, const MeshStatus& mesh) {
 }
 
 void Supply::handle_wakeup(Instant now) {
+  note_lateness(now);
   if (now >= splicer_.next_due()) splicer_.advance(now);
   if (now >= edges_.next_tend()) edges_.tend(now);
 }
@@ -78,6 +83,7 @@ void Supply::handle_leap(Duration by) {
 void Supply::handle_clock(Instant now, RequestId request, EventTime time) {
   Stream* stream = edges_.receiver(now, request);
   if (stream == nullptr) return;
+  note_lateness(now);
   stream->downlink.note_clock(now, stream->clock.note(now, time, stream->opened));
   edges_.note_heard(now, *stream);
 }
@@ -102,6 +108,7 @@ void Supply::handle_segment(Instant now, RequestId request, Clip clip, EventTime
   clip.doubt = stream->clock.doubt().value_or(kOverdue);
   if (now - clip.born + clip.doubt > kOverdue) return;
   edges_.note_video(now, *stream, clip.rung);
+  stream->keyframes.note(now, clip);
   streamed_ = now;
   if (is_end) return splicer_.note_end(clip.born);
   splicer_.from_edge(now, std::move(clip), born);
@@ -117,6 +124,7 @@ void Supply::handle_leave(Instant now, RequestId request, Refusal refusal) {
 void Supply::handle_bytes(Instant now, RequestId request, std::size_t size) {
   Stream* stream = edges_.receiver(now, request);
   if (stream == nullptr) return;
+  note_lateness(now);
   if (stream->is_heard()) edges_.note_heard(now, *stream);
   stream->downlink.note_bytes(now, static_cast<std::int64_t>(size));
 }
@@ -213,13 +221,18 @@ void Supply::ask(Instant now, Stream& stream) {
 
 // Where a new stream is to begin.
 void Supply::add_position(Instant now, std::string& options) const {
-  const auto next = splicer_.wanted(now);
+  const auto next = splicer_.needed(now, has_viewer_ ? mesh_.needs : 0);
   if (!next) return;
   const Offer* was = offer_of(choice_.offers(), next->rung);
   if (was == nullptr) was = offer_of(viewers_ladder_, next->rung);
   const bool stays = was != nullptr && next->id != cut_at_ && next->rung >= ceiling();
   add_option(options, stays || next->rung == kWholeStream ? "from" : "switch", next->id);
   if (stays) add_option(options, "was", was->name);
+}
+
+void Supply::note_lateness(Instant now) {
+  Stream* stream = edges_.current();
+  if (stream != nullptr && now > edges_.next_tend()) stream->downlink.note_held_up(now, edges_.next_tend());
 }
 
 void Supply::review_line(Instant now) {
@@ -229,11 +242,13 @@ void Supply::review_line(Instant now) {
   // After the handover, the viewer can tell its own full line from an edge's.
   const bool is_shared = has_viewer_ && (!handover_.has_carried() || mesh_.line_is_full);
   const bool is_overfilled = is_shared && bandwidth(now);
-  const bool is_short = is_overfilled && has_played_ && LineBudget::is_short(splicer_.buffer(now));
+  const bool is_short = is_overfilled && has_played_ && LineBudget::is_short(in_hand(now));
   if (!budget_.review(now, streamed_, is_overfilled, is_short)) return;
+  const bool had_stock = handover_.has_carried() && mesh_.needs != 0;
   has_viewer_ = false;
   handover_.note_viewer_left();
   splicer_.note_mesh_break();
+  if (had_stock) edges_.reconnect(now);  // The stream has left out what the viewer held.
 }
 
 void Supply::review_mesh(Instant now) {
@@ -242,23 +257,30 @@ void Supply::review_mesh(Instant now) {
     mesh_heard_ = mesh_.heard;
   }
   if (mesh_.connected || needs_downlink(now)) mesh_connected_ = now;
-  // A viewer that has failed on a full line proves nothing while that is still full: it has holes ahead.
-  const bool is_strained = handover_.has_carried() && mesh_.line_is_full && bandwidth(now);
-  const bool suffices = handover_.carries() || (!is_strained && splicer_.mesh_suffices(now));
+  // A viewer that has failed on a full line proves nothing while that is still full, and it has holes ahead.
+  const bool is_strained =
+      handover_.has_carried() && mesh_.line_is_full && bandwidth(now) && mesh_.in_hand < splicer_.delay() / 2;
+  const bool suffices =
+      handover_.carries() || (!is_strained && mesh_has_lead() && splicer_.mesh_suffices(now));
   handover_.review(now, mesh_, {is_served(), splicer_.was_frozen(), suffices});
   if (handover_.carries()) {
     budget_.note_carried();
+    // A climb takes two rungs, and is the likeliest time for a hole.
+    if (splicer_.mesh_age() >= std::min(least_delay(), kDelay) - kNearlyFull) entry_height_ = 0;
     splicer_.leave_to_mesh();
-    choice_.cap_at(now, splicer_.rung());  // The viewer may have chosen its rung for the downlink.
+    // Behind edges, a stream has only to last until the viewer is back. The lowest rung comes soonest, and
+    // leaves the most of both lines. Elsewhere, the viewer may have chosen its rung for the downlink.
+    has_edges_ ? choice_.cap_at_lowest(now) : choice_.cap_at(now, splicer_.rung());
   }
   if (ceiling() > choice_.wanted()) choice_.cap_at(now, ceiling());
 }
 
-// A request that was slow on its way out leaves a doubt that nothing on its stream can lessen.
+// A request that was slow on its way out leaves a doubt that nothing on its stream can lessen. Through a full
+// line the next would be as slow.
 void Supply::review_clock(Instant now) {
   const Stream* stream = edges_.current();
-  const bool is_cramped =
-      stream != nullptr && splicer_.is_cramped_by(now, stream->clock.doubt().value_or(0ms));
+  const bool is_cramped = stream != nullptr && !bandwidth(now) &&
+                          splicer_.is_cramped_by(now, stream->clock.doubt().value_or(0ms));
   if (stream != nullptr && !is_cramped) doubt_patience_ = kRemeasure;
   cramped_since_ = is_cramped ? std::min(cramped_since_, now) : kNever;
   if (now - doubt_patience_ < cramped_since_) return;
@@ -270,10 +292,9 @@ void Supply::review_clock(Instant now) {
 // has nothing that could go on from there before its next keyframe.
 void Supply::review_stranding(Instant now) {
   if (!is_served() || mesh_.is_sound(now) || mesh_.line_is_full || now - refilled_ < kRefill) return;
-  const auto next = splicer_.wanted(now);
+  const auto next = splicer_.needed(now, has_viewer_ ? mesh_.needs : 0);
   if (!next || next->rung < ceiling() || !splicer_.has_other_rung_at(*next)) return;
   refilled_ = now;
-  choice_.cap_at(now, next->rung);  // The viewer may hold more keyframes of it.
   edges_.reconnect(now);
 }
 
@@ -284,9 +305,10 @@ void Supply::steer_rung(Instant now, Stream& stream) {
     return;
   }
   const auto bandwidth = now >= budget_.loads_until() ? stream.downlink.bandwidth(now) : std::nullopt;
-  if (bandwidth && choice_.note_bandwidth(now, stream.rung, *bandwidth, splicer_.until_cut(now)))
+  if (bandwidth && choice_.note_bandwidth(now, stream.rung, *bandwidth,
+                                          splicer_.until_cut(now) - 2 * stream.downlink.queued(now)))
     overfills_ = true;
-  choice_.advance(now, stream.rung);
+  choice_.advance(now, stream.rung, stream.keyframes.bandwidth());
   const Rung wanted = choice_.wanted();
   overfills_ = (overfills_ || ceiling() > stream.rung) && wanted > stream.rung;
   if (wanted == kWholeStream || wanted == stream.rung) return;
@@ -316,6 +338,16 @@ Supply::Verdict Supply::verdict(Instant now) const {
   if (mesh_.connected || mesh_.state == State::kBadLink) return Verdict::kAsViewer;
   if (is_served() || (edges_.refused() && edges_.any_says(Reason::kWaiting))) return Verdict::kNoVideoYet;
   return edges_.refused() && edges_.any_says(Reason::kFull) ? Verdict::kFull : Verdict::kUnconnected;
+}
+
+// Whether a stream could still fill the viewer's first hole. A joiner's page has little delay yet.
+bool Supply::mesh_has_lead() const {
+  const Duration lead = mesh_.in_hand + std::max<Duration>(splicer_.delay() - splicer_.mesh_age(), 0ms);
+  return !has_edges_ || splicer_.fixed_delay() > 0ms || lead >= kOpening;
+}
+
+Duration Supply::in_hand(Instant now) const {
+  return std::max(splicer_.buffer(now), handover_.has_carried() ? mesh_.in_hand : 0ms);
 }
 
 Duration Supply::least_delay() const {

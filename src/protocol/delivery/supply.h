@@ -33,6 +33,10 @@ class Supply final : private EdgeChoice::Asker {
 
   // The next EdgeId. False if there are too many.
   bool add_edge() { return edges_.add(); }
+  void prefer_edge(Instant now, EdgeId edge) {
+    has_edges_ = true;
+    edges_.prefer(now, edge);
+  }
   void note_event_has_edges() { has_edges_ = true; }
   void set_wish(Wish wish) { choice_.set_wish(std::move(wish)); }
   // Once the link's edges are added.
@@ -45,7 +49,7 @@ class Supply final : private EdgeChoice::Asker {
   void handle_leap(Duration by);
   [[nodiscard]] Instant next_wakeup() const { return std::min(splicer_.next_due(), edges_.next_tend()); }
 
-  // What comes for a request: its frames, and after those of each read, how many bytes that had.
+  // What comes for a request: its frames, and after each read's clock frames, how many bytes that had.
   void handle_clock(Instant now, RequestId request, EventTime time);
   void handle_route(Instant now, RequestId request, Duration fixed_delay, bool names_shards);
   void handle_ladder(Instant now, RequestId request, Offers offers, Rung base);
@@ -69,7 +73,7 @@ class Supply final : private EdgeChoice::Asker {
   // Within which the viewer is to choose its delay. None in an event without edges.
   [[nodiscard]] std::optional<DelayBounds> viewers_delay() const;
   // The tallest picture that the viewer is to take in place of the wish's, or 0.
-  [[nodiscard]] int viewers_height() const { return handover_.has_carried() ? 0 : entry_height_; }
+  [[nodiscard]] int viewers_height() const { return entry_height_; }
 
   // Whether there is no first picture that the viewer's files could delay.
   [[nodiscard]] bool has_no_head_start(Instant now) const;
@@ -97,6 +101,7 @@ class Supply final : private EdgeChoice::Asker {
  private:
   void ask(Instant now, Stream& stream) override;
   void add_position(Instant now, std::string& options) const;
+  void note_lateness(Instant now);
   void review_line(Instant now);
   void review_mesh(Instant now);
   void review_clock(Instant now);
@@ -105,6 +110,8 @@ class Supply final : private EdgeChoice::Asker {
   void change_rung(Instant now, Stream& stream);
   [[nodiscard]] Verdict verdict(Instant now) const;
   [[nodiscard]] Rung ceiling() const { return handover_.has_carried() ? mesh_.ceiling : kWholeStream; }
+  [[nodiscard]] bool mesh_has_lead() const;
+  [[nodiscard]] Duration in_hand(Instant now) const;
   [[nodiscard]] Duration least_delay() const;
   [[nodiscard]] bool reaches_nobody(Instant now) const;
   [[nodiscard]] bool is_waiting(Instant now) const;

@@ -73,7 +73,7 @@ const Answerer::Answer* Answerer::answer(Instant now, const Contact& caller, con
                       .route = *route,
                       .sent = now,
                       .welcome = {hello.token, agreed->reply},
-                      .session = Session{agreed->keys}});
+                      .session = Session{agreed->keys, in_browser_ && caller.address.browser}});
   std::ignore = unfinished_.add(caller.address, *route);
   has_new_ = true;
   return &answers_.back();

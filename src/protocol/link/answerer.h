@@ -21,8 +21,13 @@ class Answerer {
     Session session;
   };
 
-  Answerer(Noise& noise, Gate& gate, Table& table, Outbox& outbox)
-      : noise_(noise), gate_(gate), table_(table), outbox_(outbox), unfinished_(SIZE_MAX) {}
+  Answerer(bool in_browser, Noise& noise, Gate& gate, Table& table, Outbox& outbox)
+      : in_browser_(in_browser),
+        noise_(noise),
+        gate_(gate),
+        table_(table),
+        outbox_(outbox),
+        unfinished_(SIZE_MAX) {}
 
   // For a hello whose cookie is good. False if it is refused.
   bool handle_hello(Instant now, const Contact& caller, const Hello& hello);
@@ -48,6 +53,7 @@ class Answerer {
   template <typename Predicate>
   void end_if(Predicate is_over);
 
+  bool in_browser_;
   Noise& noise_;
   Gate& gate_;
   Table& table_;

@@ -81,7 +81,8 @@ std::optional<Opening> Dialer::handle_welcome(Instant now, const Welcome& welcom
     return std::nullopt;
   }
   const Opening opening{.slot = dial.route.slot, .round_trip = now - dial.step_began};
-  table_.open(dial.route, dial.peer, Session{*keys}).awaits_peer = true;
+  table_.open(dial.route, dial.peer, Session{*keys, in_browser_ && dial.peer.address.browser}).awaits_peer =
+      true;
   begin(now, dial, Step::kProbe);
   end_if([&](const Dial& other) { return other.route.slot == opening.slot && other.token != welcome.token; });
   return opening;

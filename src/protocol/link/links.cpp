@@ -20,13 +20,14 @@ Links::Links(const Crypto& crypto, const LinkConfig& config, const Seed& seed)
       noise_(crypto, config.channel, seed, config.secret),
       gate_(crypto, seed, config.max_links, table_.per_site()),
       dialer_(crypto, seed, config.in_browser, noise_, table_, outbox_),
-      answerer_(noise_, gate_, table_, outbox_),
+      answerer_(config.in_browser, noise_, gate_, table_, outbox_),
       puncher_(noise_.self(), outbox_) {
   MIXCAST_CHECK(config.max_links <= linking::Route::kSlots);
 }
 
 void Links::dial(Instant now, const Contact& peer) {
-  if (peer.id == self() || dialer_.is_dialing(peer.id)) return;
+  // A host in our LAN may be out of reach at its public address.
+  if (peer.id == self() || (dialer_.is_dialing(peer.id) && !peer.address.is_private())) return;
   if (table_.is_full()) answerer_.make_room(now);
   dialer_.dial(now, peer);
   update_next_wakeup();

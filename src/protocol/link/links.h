@@ -62,6 +62,10 @@ class Links {
   [[nodiscard]] PeerId self() const { return noise_.self(); }
   [[nodiscard]] int slots() const { return table_.size(); }
 
+  // Hosts there may have most of the links.
+  void set_own_site(const Address& site) { table_.set_own_site(site); }
+  [[nodiscard]] const std::optional<Address>& own_site() const { return table_.own_site(); }
+
   // Tries for about a second, then gives up silently. Does nothing if already linked to or dialing that peer,
   // or if there is no room. A handshake holds a slot while it lasts.
   void dial(Instant now, const Contact& peer);

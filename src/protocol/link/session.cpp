@@ -1,5 +1,7 @@
 #include "protocol/link/session.h"
 
+#include "base/crypto/chacha.h"
+
 namespace mixcast::linking {
 namespace {
 
@@ -10,6 +12,10 @@ std::uint64_t nonce(Content content, std::uint64_t counter) {
 
 }  // namespace
 
+const Crypto& Session::cipher(const Crypto& crypto) const {
+  return between_browsers_ ? with_chacha(crypto) : crypto;
+}
+
 void Session::seal(const Crypto& crypto, Content content, ByteSpan datagram, Rung rung) {
   const std::uint64_t counter = counters(content).sent++;
   Writer header{datagram};
@@ -17,7 +23,8 @@ void Session::seal(const Crypto& crypto, Content content, ByteSpan datagram, Run
                         .route = keys_.remote,
                         .counter = static_cast<std::uint16_t>(counter),
                         .rung = rung});
-  crypto.seal(keys_.send, nonce(content, counter), header.written(), datagram.subspan(Header::kBytes));
+  cipher(crypto).seal(keys_.send, nonce(content, counter), header.written(),
+                      datagram.subspan(Header::kBytes));
 }
 
 std::optional<Unsealed> Session::unseal(const Crypto& crypto, const Header& header, ByteSpan datagram) {
@@ -26,7 +33,8 @@ std::optional<Unsealed> Session::unseal(const Crypto& crypto, const Header& head
   if (!window.is_fresh(counter)) return std::nullopt;
 
   const ByteSpan box = datagram.subspan(Header::kBytes);
-  if (!crypto.open(keys_.receive, nonce(header.content, counter), datagram.first(Header::kBytes), box)) {
+  if (!cipher(crypto).open(keys_.receive, nonce(header.content, counter), datagram.first(Header::kBytes),
+                           box)) {
     return std::nullopt;
   }
   window.record(counter);

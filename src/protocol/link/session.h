@@ -24,7 +24,9 @@ struct Unsealed {
 class Session {
  public:
   Session() = default;
-  explicit Session(const SessionKeys& keys) : keys_(keys) {}
+  // Two browsers seal with ChaCha20-Poly1305, and all others with AES-GCM.
+  explicit Session(const SessionKeys& keys, bool between_browsers = false)
+      : keys_(keys), between_browsers_(between_browsers) {}
 
   // `datagram` holds the plaintext, with room for the header before it and for the tag after it.
   void seal(const Crypto& crypto, Content content, ByteSpan datagram, Rung rung = kWholeStream);
@@ -39,10 +41,12 @@ class Session {
     ReplayWindow received;
   };
 
+  [[nodiscard]] const Crypto& cipher(const Crypto& crypto) const;
   Counters& counters(Content content) { return content == Content::kMessage ? messages_ : probes_; }
 
   Counters messages_;
   SessionKeys keys_;
+  bool between_browsers_ = false;
   Counters probes_;
 };
 

@@ -89,7 +89,10 @@ bool Table::is_linked(PeerId peer) const {
 bool Table::has_room_at_site(int index, const Address& address) const {
   const Address site = site_of(address);
   const bool is_there = places_.contains(index) && site_of(slots_[index].peer.address) == site;
-  return is_there || std::cmp_less(places_.held_by(site), per_site_);
+  return is_there ||
+         std::cmp_less(places_.held_by(site), site == own_site_
+                                                  ? std::max(size() - kMostDisplaced - per_site_, per_site_)
+                                                  : per_site_);
 }
 
 // A site's own links give way only when they have had their turn, or its hosts would push each other out

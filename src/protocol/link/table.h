@@ -31,6 +31,8 @@ class Table {
   Table(int max_peers, int per_site);
 
   [[nodiscard]] int per_site() const { return per_site_; }
+  void set_own_site(const Address& site) { own_site_ = site; }
+  [[nodiscard]] const std::optional<Address>& own_site() const { return own_site_; }
 
   // A route for a handshake, unless there is no room and no link gives way.
   [[nodiscard]] std::optional<Route> reserve(Instant now, const Contact& peer);
@@ -67,6 +69,7 @@ class Table {
   std::vector<Slot> slots_;
   FairTable<int> places_;  // The slots that are taken, and not displaced.
   int per_site_;
+  std::optional<Address> own_site_;
   std::vector<int> displaced_;
 };
 

@@ -21,9 +21,9 @@ constexpr Duration kSwitchover = 1s;
 // A driver without partners need not take the notes.
 constexpr std::size_t kMaxNotes = 64;
 
-wire::SegmentHeader header_of(const Segment& segment, const Dealing& dealing) {
+wire::SegmentHeader header_of(const Segment& segment, std::size_t coded_size, const Dealing& dealing) {
   wire::SegmentHeader header{.id = segment.id,
-                             .size = static_cast<std::uint16_t>(segment.size),
+                             .size = static_cast<std::uint16_t>(coded_size),
                              .born_ms = static_cast<std::uint16_t>(segment.born.time_since_epoch() / 1ms),
                              .first_lane = dealing.first_lane,
                              .keyframe = segment.keyframe,
@@ -135,8 +135,7 @@ void OriginSwarm::handle_datagram(Instant now, const Datagram& datagram) {
   const Neighbor* from = exchange_.receive(now, datagram, packet);
   if (from == nullptr) return;
   for (const wire::Message& message : packet.messages) {
-    if (const auto* standby = std::get_if<wire::Standby>(&message))
-      policy_.name_standby(*from, standby->contact.id);
+    if (const auto* standby = std::get_if<wire::Standby>(&message)) policy_.name_standby(*from, *standby);
   }
 }
 
@@ -160,9 +159,9 @@ Dealing OriginSwarm::deal(Instant now, const Segment& segment, const Context& co
     const Transport& usual = transport_of_audience(audience->viewers, audience->browsers);
     small_rows_ = usual.largest_datagram < kMaxDatagram;
     policy_.set_audience(usual);
-    exchange_.set_audience(usual);
   }
-  burst_ = burst_.next(segment.born - std::exchange(last_dealt_, segment.born), segment.size, stream_rate_);
+  const std::size_t size = channel_.coded_size(segment);
+  burst_ = burst_.next(segment.born - std::exchange(last_dealt_, segment.born), size, stream_rate_);
   surplus_.update(now, burst_, lane_rate(stream_rate_, store_.interval()) * wire::kLanes,
                   stream_rate_ > Rate{} ? audience_in(rung(), audience) : std::nullopt);
   Dealing dealing{.first_lane = static_cast<std::uint8_t>(next_lane_),
@@ -170,9 +169,11 @@ Dealing OriginSwarm::deal(Instant now, const Segment& segment, const Context& co
                   .resumes = segment.id > expected,
                   .headroom = surplus_.headroom(),
                   .small_rows = small_rows_};
+  // Below a lane's only root all hold the same rows, so neither a bridge nor an early repair brings news.
+  if (exchange_.supplier().booked() < 2 * wire::kLanes) dealing.headroom.hedging = false;
   dealing.waited_steps = std::min<std::int64_t>(context.waited / Dealing::kWaitingStep, UINT8_MAX);
-  dealing.spare = surplus_.take_spare(burst_, shape_of(header_of(segment, dealing)).blocks);
-  next_lane_ = (next_lane_ + packets_dealt(header_of(segment, dealing))) % wire::kLanes;
+  dealing.spare = surplus_.take_spare(burst_, shape_of(header_of(segment, size, dealing)).blocks);
+  next_lane_ = (next_lane_ + packets_dealt(header_of(segment, size, dealing))) % wire::kLanes;
   return dealing;
 }
 
@@ -202,7 +203,8 @@ Rate OriginSwarm::measure_rate(const Segment& segment) {
 }
 
 void OriginSwarm::spread(Instant now, EventTime clock, const Segment& segment, const Dealing& dealing) {
-  push(now, clock, Body::sign(channel_, key_, header_of(segment, dealing), segment, dealing));
+  const wire::SegmentHeader header = header_of(segment, channel_.coded_size(segment), dealing);
+  push(now, clock, Body::sign(channel_, key_, header, segment, dealing));
 }
 
 void OriginSwarm::push(Instant now, EventTime clock, Body body) {

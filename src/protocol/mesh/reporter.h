@@ -17,6 +17,7 @@ class Reporter {
 
  private:
   void state(Instant now, Swarm& swarm);
+  void add_lan(Instant now, Swarm& swarm, const ViewerStats& stats, Presence& presence);
 
   const Playback& playback_;
   TrackerClient& trackers_;
@@ -27,6 +28,8 @@ class Reporter {
   Instant now_;
   Instant reported_;
   std::uint64_t reported_bytes_ = 0;
+  std::uint64_t reported_lan_bytes_ = 0;
+  double lan_kbps_ = 0;
 };
 
 }  // namespace mixcast

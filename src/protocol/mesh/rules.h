@@ -15,7 +15,7 @@ inline constexpr std::array<std::string_view, 7> kRuleNames{"standbys", "headroo
 inline constinit std::bitset<kRuleNames.size()> rules_off;
 
 // The share of packets that an origin adds as spares while it is hedging. Only `--spares` writes it.
-inline constinit double spare_share = 0.05;
+inline constinit double spare_share = 0;
 
 inline bool is_on(Rule rule) { return !rules_off[static_cast<std::size_t>(rule)]; }
 

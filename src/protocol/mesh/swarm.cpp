@@ -15,8 +15,10 @@ constexpr Duration kClockSlack = 500ms;
 constexpr Duration kRegrowth = 3s;
 // Of a birth that is worked out from a neighbor's advert.
 constexpr Duration kBirthDoubt = 200ms;
-// Beyond a lane's usual age. By then a lost packet would have been replaced.
-constexpr Duration kBridgeAfter = 150ms;
+// Beyond a lane's usual age. To bridge every lane that merely comes last would make many packets dependent.
+constexpr Duration kBridgeAfter = 50ms;
+// With slack, there is time for a lost packet to be replaced first.
+constexpr int kBridgeSlackPercent = 6;
 constexpr Duration kBan = 24h;
 // Silence, unlike poison, can have an honest cause.
 constexpr Duration kShun = 2min;
@@ -50,7 +52,7 @@ Swarm::Swarm(Host& host, Player& player, Rung rung)
       lanes_(neighbors_, store_, exchange_, policy_, host.random),
       fetcher_(neighbors_, store_, exchange_.solver(), lanes_, assembler_),
       scout_(neighbors_, store_, exchange_, policy_, lanes_, trackers_, host.random),
-      succession_(neighbors_, exchange_.supplier(), policy_, lanes_, trackers_) {}
+      succession_(neighbors_, store_, exchange_.supplier(), policy_, lanes_, trackers_) {}
 
 std::optional<DownlinkGauge::Arrival> Swarm::handle_datagram(Instant now, const Datagram& datagram) {
   wire::Packet packet;
@@ -113,15 +115,19 @@ void Swarm::handle_coded(Instant now, const Neighbor& from, const wire::Coded& p
   const bool ordered =
       packet.lane ? lanes_[*packet.lane].expects(now, from.id) : fetcher_.ordered(packet.header.id, from.id);
   const auto born = birth_of(now, packet.header);
-  if (!ordered || !born || (only_relays_ && packet.seal.empty())) return;
+  if (!ordered || !born || (only_relays_ && packet.seal.empty()))
+    return intake_.note(neighbors_, from, packet, false);
 
   const auto outcome = assembler_.take(
       now, packet, {*born, from.peer, from.peer == trackers_.beacon()->origin, trackers_.event_time(*born)});
+  intake_.note(neighbors_, from, packet, outcome.useful);
   if (outcome.start_over) lanes_.start_over(now);
   if (outcome.segment == nullptr) return;
 
   HeldSegment& segment = *outcome.segment;
   if (outcome.useful) --host_.stats.coded_redundant;
+  if (outcome.useful && from.is_mate && !trackers_.is_server(from.peer))
+    host_.stats.lan_bytes += packet.header.size / segment.blocks();
   neighbors_.note_delivery(from);
   if (outcome.first && packet.header.id >= player_.live_edge(*this)) lanes_.note_segment(segment);
   if (packet.lane) lanes_.note_packet(now, from.id, *packet.lane, segment);
@@ -154,7 +160,7 @@ void Swarm::add_orders(Instant now, NeighborId to, wire::Status& status) const {
   status.offer.isolated = scout_.isolated();
   status.offer.plays = player_.playback().playing();
   status.offer.full = neighbors_.full();
-  status.offer.peak_age = player_.playback().jitter_buffer().peak();
+  status.offer.peak_age = player_.playback().jitter_buffer().expected_peak();
   status.alarm = assembler_.alarm().left(now);
 }
 
@@ -180,13 +186,15 @@ void Swarm::tick(Instant now) {
   if (policy_.retired()) return hand_over(now);
   store_.drop_expired(now);
   store_.set_lean(lanes_.lean());
+  neighbors_.set_place(trackers_.place());
   exchange_.tick(now);
   assembler_.tick(now);
   shun_liars(now);
   const Situation situation = this->situation(now);
   only_relays_ = situation.only_relays;
+  neighbors_.lan().set_streamed(situation.shares_line);
   lanes_.tick(now, situation);
-  if (neighbors_.slack() > 0ms && !situation.wary) bridge_late_lanes(now);
+  if ((neighbors_.slack() > 0ms || store_.headroom().hedging) && !situation.wary) bridge_late_lanes(now);
   if (situation.playing && neighbors_.full()) lanes_.make_room(now, fetcher_.arrears(now, situation));
   schedule(now, situation);
   scout_.tick(now, situation);
@@ -197,11 +205,12 @@ void Swarm::tick(Instant now) {
 void Swarm::bridge_late_lanes(Instant now) {
   const wire::LaneSet relayed = relayed_lanes();
   if (relayed == 0) return;
+  const Duration patience = kBridgeAfter + neighbors_.slack() * kBridgeSlackPercent / 100;
   for (const auto& [id, segment] :
        store_.from(store_.holdings().newest - store_.segments_in(tuning::kLiveAge))) {
     if (segment->body()) continue;
     for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
-      const bool late = now - segment->born() > lanes_[lane].usual_age() + kBridgeAfter;
+      const bool late = now - segment->born() > lanes_[lane].usual_age() + patience;
       if (late && wire::contains(relayed, lane)) segment->bridge(lane);
     }
     exchange_.release(now, *segment);
@@ -304,11 +313,24 @@ void Swarm::describe(ViewerStats& stats) const {
   }
 }
 
+void Swarm::trace(Instant now, std::string_view part) {
+  intake_.trace(rung(), part);
+  const auto count = [&](auto counts) { return std::ranges::count_if(neighbors_.all(), counts); };
+  MIXCAST_TRACE(
+      "swarm.places", {"rung", rung()}, {"part", part}, {"uplink_kbps", exchange_.uplink().capacity()},
+      {"booked", exchange_.supplier().booked()}, {"free", exchange_.supplier().free_places()},
+      {"children", count([](const Neighbor* each) { return each->served_lanes != 0; })},
+      {"parents", count([](const Neighbor* each) { return each->supplies(); })},
+      {"seats", count([&](const Neighbor* each) { return neighbors_.seats().held_by(now, each->id); })},
+      {"links", neighbors_.size()}, {"decode_age_ms", store_.decode_age()});
+}
+
 Situation Swarm::situation(Instant now) const {
   Situation situation = player_.situation(now, *this);
   situation.wary =
       situation.only_relays || assembler_.alarm().on(now) || !exchange_.mixes() || host_.wants_seals;
   situation.duty = succession_.duty(now);
+  situation.bids_as_leaf = neighbors_.lan().bids_as_leaf();
   situation.captive = captive();
   situation.admission = admission_.state();
   return situation;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/mesh/demand/fetcher.h"
+#include "protocol/mesh/demand/intake.h"
 #include "protocol/mesh/demand/scout.h"
 #include "protocol/mesh/demand/succession.h"
 #include "protocol/mesh/ladder/downlink_gauge.h"
@@ -82,6 +83,8 @@ class Swarm {
   [[nodiscard]] SegmentId first_born_since(Instant time) const;
   [[nodiscard]] bool captive() const { return trackers_.reach() == Reach::kSymmetric || scout_.isolated(); }
   void describe(ViewerStats& stats) const;
+  // Once a second, with the part that the viewer has in this rung.
+  void trace(Instant now, std::string_view part);
   [[nodiscard]] Neighborhood& neighbors() { return neighbors_; }
   [[nodiscard]] Exchange& exchange() { return exchange_; }
   [[nodiscard]] const Store& store() const { return store_; }
@@ -117,6 +120,7 @@ class Swarm {
   Fetcher fetcher_;
   Scout scout_;
   Succession succession_;
+  Intake intake_;
 
   Instant scheduled_ = kLongAgo;
   Instant regrown_ = kLongAgo;  // When the trees should be, after the last outage.

@@ -13,9 +13,10 @@ inline constexpr Duration kTick = 20ms;
 inline constexpr Duration kStatusPeriod = 250ms;      // Between neighbors that have an order between them.
 inline constexpr Duration kIdleStatusPeriod = 600ms;  // Between others.
 inline constexpr Duration kKeepalive = 45ms;          // A supplier is never quiet for longer.
-inline constexpr Duration kLease = 1200ms;            // A silent receiver loses its places,
-inline constexpr Duration kLinkTimeout = 4000ms;      // and then its link.
-inline constexpr Duration kLongestHiccup = 2000ms;    // For which a buffer may hold a datagram back.
+inline constexpr Duration kPulse = 5ms;  // A root that pulses sends at each tick, unless it has within this.
+inline constexpr Duration kLease = 1200ms;          // A silent receiver loses its places,
+inline constexpr Duration kLinkTimeout = 4000ms;    // and then its link.
+inline constexpr Duration kLongestHiccup = 2000ms;  // For which a buffer may hold a datagram back.
 
 // The lanes have until this age to bring a segment. A lane that is later is offered to nobody, a push that
 // has waited so long is dropped, and a repair is due by then even if playback is not.

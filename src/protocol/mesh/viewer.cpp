@@ -8,6 +8,8 @@ namespace {
 // Room beside the neighbors for handshakes, and for hosts that are being tried out. A crowd dials the few who
 // have the stream, and a caller that finds the table full loses 200 ms or more.
 constexpr int kMaxLinks = kViewerSeats + 28;
+// Behind edges, pages play this far behind, and take their time over what they relay.
+constexpr Duration kDelayAmongPages = 2500ms;
 
 Seed link_seed(const Crypto& crypto, const ViewerConfig& config, const Seed& seed) {
   const Seed derived = crypto.derive(seed, "links");
@@ -49,6 +51,7 @@ Viewer::Viewer(Instant now, const Crypto& crypto, ViewerConfig config, const See
   trackers_.set_presence(
       {.relay = config.relay_uplink.has_value(), .reports_elsewhere = config.reports_elsewhere});
   reporter_.set_reports_elsewhere(config.reports_elsewhere);
+  if (!config.relay_uplink) trackers_.set_lan_port(config.lan_port);
   trackers_.set_ticket(std::move(config.ticket));
   if (config.transport->connects) trackers_.keep_to_one_tracker(now);
 }
@@ -89,8 +92,13 @@ std::optional<Transmit> Viewer::poll_transmit(Instant now, ByteSpan buffer) {
     swarms_.watched().exchange().note_sent(now, *transmit);
     return transmit;
   }
-  for (Swarm* swarm : swarms_.all()) {
-    const auto transmit = swarm->exchange().poll_transmit(now, buffer);
+  // All rungs have their keyframes at once, and the last in turn does the waiting, at every hop. In a shard
+  // that must be the highest, since its viewers can step down (journal/a-full-edge.md).
+  for (auto left = swarms_.all(); !left.empty();) {
+    const bool by_rung = left.size() > 1 && trackers_.edge();
+    const auto next = by_rung ? std::ranges::max_element(left, {}, &Swarm::rung) : left.begin();
+    const auto transmit = (*next)->exchange().poll_transmit(now, buffer);
+    left.erase(next);
     if (!transmit) continue;
     trackers_.note_sent(now, transmit->to);
     return transmit;
@@ -175,7 +183,7 @@ void Viewer::note_verified(Instant now, const Swarm& swarm, const HeldSegment& s
   if (on_verified_) on_verified_(now, segment);
   if (swarms_.keeps_all() && swarm.rung() > kTopRung) return;
   if (segment.header().size != 0) {
-    trackers_.keep_receipt(segment.body()->receipt(trackers_.crypto()));
+    trackers_.keep_receipt(segment.body()->receipt());
     if (!swarms_.carries(swarm)) tell_decoded(*segment.body(), decoded);
   }
   if (!plays(swarm)) return note_other_rung(now, swarm, decoded);
@@ -211,6 +219,13 @@ void Viewer::note_other_rung(Instant now, const Swarm& swarm, const Decoded& dec
 }
 
 void Viewer::tick(Instant now) {
+  if (TraceScope::tracer() != nullptr &&
+      now.time_since_epoch() / 1s != (next_tick_ - tuning::kTick).time_since_epoch() / 1s) {
+    for (Swarm* swarm : swarms_.all())
+      swarm->trace(now, swarm == &swarms_.watched() ? "watched"
+                        : swarms_.carries(*swarm)   ? "carried"
+                                                    : "next");
+  }
   next_tick_ = now + tuning::kTick;
   if (leave_at_ != kNever) return hand_over(now);
   if (now >= trackers_.next_wakeup()) trackers_.handle_wakeup(now);
@@ -227,7 +242,10 @@ void Viewer::tick(Instant now) {
 
 void Viewer::admit(Instant now) {
   swarms_.watched().admit(now, backing_.carries, !swarms_.can_step_down());
-  joiner_.suspend(swarms_.watched().waits() && !backing_.works);
+  // A page's stream begins only where what we hold ends.
+  const bool plays_out = backing_.delay.is_hidden && playback_.playing() &&
+                         playback_.store().last_in_row(playback_.cursor()) != nullptr;
+  joiner_.suspend(swarms_.watched().waits() && !backing_.works && !plays_out);
   if (joiner_.state() == Joiner::State::kSuspended) swarms_.watched().forget_segments(now);
 }
 
@@ -235,9 +253,23 @@ void Viewer::play(Instant now) {
   const auto clock = trackers_.event_time(now);
   if (!clock || !trackers_.beacon() || leave_at_ != kNever) return;
   playback_.set_clock_doubt(trackers_.clock_doubt(now));
+  fit_delay_to_mesh();
   joiner_.advance(now);
   playback_.advance(now, *clock);
   swarms_.follow_playback(now, playback_, joiner_);
+}
+
+void Viewer::fit_delay_to_mesh() {
+  const HeldSegment* newest = store().find(store().holdings().newest);
+  if (newest == nullptr) return;
+  const bool among_browsers = newest->header().small_rows;  // The origin's word that there are many.
+  const auto& home = swarms_.watched().lanes()[swarms_.watched().lanes().home()].current();
+  const bool bridged = store().headroom().hedging && home && !home->order.sealed;
+  playback_.jitter_buffer().set_sheltered(bridged && !among_browsers && !host_.table->transport.windowed);
+  DelayRange range = backing_.delay;
+  if (among_browsers && trackers_.edge() && !host_.table->transport.connects)
+    range.least = std::min(kDelayAmongPages, range.most);
+  playback_.set_range(range);
 }
 
 // A viewer that is told to stop relays on for a moment, until its receivers have moved without a gap.

@@ -57,6 +57,10 @@ class Viewer final : public Node, private Swarm::Player {
   [[nodiscard]] const Swarm& swarm() const { return swarms_.watched(); }
   // The highest rung that its downlink and its screen allow.
   [[nodiscard]] Rung ceiling() const { return swarms_.presence().ceiling; }
+  [[nodiscard]] std::optional<Instant> held_across_switch() const {
+    return swarms_.held_across_switch(playback_);
+  }
+  [[nodiscard]] const std::optional<Lean>& lean() const { return swarms_.lean(); }
   [[nodiscard]] const Neighborhood& neighbors() const { return swarms_.watched().neighbors(); }
   [[nodiscard]] const Store& store() const { return swarms_.watched().store(); }
   [[nodiscard]] const Exchange& exchange() const { return swarms_.watched().exchange(); }
@@ -83,6 +87,7 @@ class Viewer final : public Node, private Swarm::Player {
   void steer(Instant now);
   void tick(Instant now);
   void play(Instant now);
+  void fit_delay_to_mesh();
   void admit(Instant now);
   void hand_over(Instant now);
 

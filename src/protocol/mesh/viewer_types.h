@@ -48,6 +48,7 @@ struct ViewerConfig {
   bool all_rungs = false;  // For a server: it fetches every rung of a ladder, and plays the top one.
   // Optional. It gets each segment or piece once that is verified, and the one that ends the event.
   std::function<void(Instant, const HeldSegment&)> on_verified;
+  std::uint16_t lan_port = 0;  // Of its socket, if that sends and receives broadcasts.
 };
 
 struct DelayRange {
@@ -122,6 +123,7 @@ struct ViewerStats {
   std::uint64_t coded_repairs = 0;  // Of those received, how many answered a repair order.
   std::uint64_t server_bytes = 0;   // Their rows, from the origin or an edge,
   std::uint64_t peer_bytes = 0;     // and from all others.
+  std::uint64_t lan_bytes = 0;      // The video that mates have brought it.
   std::uint64_t coded_sent = 0;
   std::uint64_t bytes_sent = 0;     // Whole IP packets.
   std::uint64_t control_bytes = 0;  // Of those, all but coded packets.

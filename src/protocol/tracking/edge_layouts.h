@@ -34,6 +34,50 @@ void layout(Io& io, Field<Io, EdgeHosts>& all) {
 }
 
 template <typename Io>
+void layout(Io& io, Field<Io, Subnet>& subnet) {
+  io.address(subnet.first);
+  io.u8(subnet.bits);
+}
+
+template <typename Io>
+void layout(Io& io, Field<Io, EdgeContact>& edge) {
+  io.address(edge.first_shard);
+  io.u8(edge.shards);
+  io.sized(edge.url, kMaxEdgeUrlBytes);
+}
+
+template <typename Io>
+void layout(Io& io, Field<Io, InHouseEdges>& part) {
+  io.u32(part.token);
+  io.u32(part.total);
+  io.count(part.edges, kMaxEdgeNeighbors);
+  for (auto& each : part.edges) {
+    layout(io, each.network);
+    layout(io, each.edge);
+    io.flags(each.only_gathers);
+  }
+}
+
+template <typename Io>
+void layout(Io& io, Field<Io, LanReports>& all) {
+  io.u32(all.token);
+  io.count(all.lans, kMaxLanReports);
+  for (auto& lan : all.lans) {
+    io.address(lan.site);
+    io.u8(lan.shard);
+    io.u32(lan.viewers);
+    io.kbps(lan.saved);
+  }
+}
+
+template <typename Io>
+void layout(Io& io, Field<Io, Hail>& hail) {
+  io.u64(hail.caller);
+  io.u64(hail.callee);
+  io.flags(hail.is_answer);
+}
+
+template <typename Io>
 void layout(Io& io, Field<Io, Figures>& figures) {
   io.u32(figures.run);
   io.u32(figures.serial);

@@ -22,6 +22,9 @@ struct RungPresence {
 // The part of its uplink that a carrier lends to a whole lower rung, and to lanes of a higher one.
 inline constexpr double kCarriedShare = 0.6;
 inline constexpr double kLaneCarriedShare = 0.85;
+// A shard counts its carriers one by one. Each takes a whole stream, so it calls few, and those give nearly
+// all.
+inline constexpr double kShardCarriedShare = 0.9;
 
 // A carrier must be able to give well more than it takes: 2.5 streams for a whole one, or four lanes for one.
 constexpr Rate least_uplink_to_carry(Rate rung, bool whole) {

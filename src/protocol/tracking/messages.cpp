@@ -37,6 +37,11 @@ void layout(Io& io, Field<Io, Request>& request) {
   bool in_ladder = presence.ladder.watched != kWholeStream || request.sought != kWholeStream;
   io.flags(presence.waiting, presence.relay, presence.shed, on_net, request.receipt, serves_http, in_ladder,
            presence.reports_elsewhere);
+  bool has_lan_port = request.lan_port != 0;
+  bool in_lan = presence.from_lan != Rate{};
+  io.flags(has_lan_port, in_lan);
+  if (has_lan_port) io.u16(request.lan_port);
+  if (in_lan) io.kbps(presence.from_lan);
   io.u8(presence.spare_lanes);
   io.kbps(presence.upload_capacity);
   io.kbps(presence.upload_used);
@@ -72,6 +77,11 @@ void layout(Io& io, Field<Io, Batch>& batch) {
   for (auto& contact : batch.candidates) layout(io, contact);
   io.count(batch.strangers, kMaxStrangers);
   for (auto& address : batch.strangers) io.address(address);
+  io.count(batch.hails, kMaxHails);
+  for (auto& host : batch.hails) {
+    io.u16(host.address.port);
+    io.u64(host.id);
+  }
 }
 
 template <typename Io>
@@ -99,7 +109,8 @@ void layout(Io& io, Field<Io, Reply>& reply) {
   }
   if (reply.flaw) io.choice(*reply.flaw, ticket::Flaw::kInUse);
   bool in_ladder = reply.rung != kWholeStream;
-  io.last_flags(reply.net_closed, reply.shard_relay, reply.level, in_ladder, reply.backup);
+  io.last_flags(reply.net_closed, reply.shard_relay, reply.level, in_ladder, reply.backup, reply.in_house,
+                reply.has_crowd);
   if (reply.level) layout(io, *reply.level);
   if (in_ladder) io.choice(reply.rung, kMaxRungs);
   if (reply.shard_relay) io.u64(*reply.shard_relay);
@@ -286,7 +297,10 @@ void layout(Io& io, Field<Io, EdgeReport>& report) {
   io.kbps(report.sending);
   io.share(report.busy);
   io.time(report.list_issued);
-  io.flags(report.uplink_full);
+  bool in_house = !report.serves.empty();
+  io.flags(report.uplink_full, in_house);
+  if (in_house) io.count(report.serves, kMaxServedNetworks);
+  for (auto& network : report.serves) layout(io, network);
 }
 
 template <typename Io>
@@ -309,11 +323,7 @@ void layout(Io& io, Field<Io, EdgeAnswer>& answer) {
   io.address(answer.seen_as);
   io.u32(answer.viewers);
   io.count(answer.neighbors, kMaxEdgeNeighbors);
-  for (auto& edge : answer.neighbors) {
-    io.address(edge.first_shard);
-    io.u8(edge.shards);
-    io.sized(edge.url, kMaxEdgeUrlBytes);
-  }
+  for (auto& edge : answer.neighbors) layout(io, edge);
   io.last_flags(answer.edition, answer.bulletin);
   if (answer.edition) io.u48(*answer.edition);
   if (!answer.bulletin) return;

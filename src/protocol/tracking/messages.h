@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/node.h"
+#include "base/subnet.h"
 #include "protocol/ticket/jwt.h"
 #include "protocol/ticket/pass.h"
 #include "protocol/tracking/beacon.h"
@@ -22,11 +23,14 @@ namespace mixcast::tracking {
 inline constexpr std::size_t kPaddedBytes = 512;
 inline constexpr std::size_t kMaxCandidates = 10;
 inline constexpr std::size_t kMaxStrangers = 3;
+inline constexpr std::size_t kMaxHails = 5;
+inline constexpr std::size_t kMaxLanReports = 48;
 inline constexpr std::size_t kMaxSiblings = 15;
 inline constexpr std::size_t kMaxErrand = 640;
 inline constexpr std::size_t kMaxShards = 128;
 inline constexpr std::size_t kMaxEdgeNeighbors = 4;
 inline constexpr std::size_t kMaxEdgeUrlBytes = 200;
+inline constexpr std::size_t kMaxServedNetworks = 8;
 inline constexpr std::size_t kMaxRevokedEdges = 32;
 inline constexpr std::size_t kMaxOtherShards = 7;
 inline constexpr std::size_t kMaxEdgeHosts = 160;
@@ -76,6 +80,7 @@ struct Request {
   // Unless it is a relay, or reports elsewhere.
   Duration start{};  // Until its first picture. Zero before that.
   Viewing viewing;
+  std::uint16_t lan_port = 0;  // That of its own socket, if it answers a Hail.
 };
 
 enum class Refusal : std::uint8_t { kNone, kNoOrigin, kBusy, kTicket };
@@ -83,6 +88,7 @@ enum class Refusal : std::uint8_t { kNone, kNoOrigin, kBusy, kTicket };
 struct Batch {
   std::vector<Contact> candidates;
   std::vector<Address> strangers;  // Hosts to knock at.
+  std::vector<Contact> hails;      // Those that may be in its LAN, each with only its `lan_port`.
 };
 
 // Tracker to viewer. With no optional part it is shorter than any request.
@@ -109,6 +115,8 @@ struct Reply {
   std::optional<Level> level;
   Rung rung = kWholeStream;       // Of the batch.
   std::optional<Address> backup;  // From a shard to a member: one of another edge, in case this one dies.
+  bool in_house = false;          // From a shard of such an edge.
+  bool has_crowd = false;         // See Whereabouts.
 };
 
 // Tracker to viewer or origin: `caller` is about to dial you.
@@ -121,6 +129,13 @@ struct Introduce {
 // From an origin to its neighbors, it says that there is a new one.
 struct Knock {
   PeerId caller{};
+};
+
+// Viewer to its whole LAN, and back to that viewer. It shows each the other's private address.
+struct Hail {
+  PeerId caller{};
+  PeerId callee{};
+  bool is_answer = false;
 };
 
 // The event's other trackers, and what a datagram from one of them must show.
@@ -232,9 +247,10 @@ struct EdgeReport {
   SegmentId newest = 0;
   AudienceSummary audience;
   Rate sending;
-  double busy = 0;           // Its busiest shard's share of a core.
-  EventTime list_issued;     // Of the newest EdgeList that it has.
-  bool uplink_full = false;  // Its rooms are only for those whom its viewers can serve.
+  double busy = 0;             // Its busiest shard's share of a core.
+  EventTime list_issued;       // Of the newest EdgeList that it has.
+  bool uplink_full = false;    // Its rooms are only for those whom its viewers can serve.
+  std::vector<Subnet> serves;  // Of an in-house edge: its network's public addresses.
 };
 
 // Edge to each tracker, every kEdgeReportPeriod.
@@ -250,6 +266,37 @@ struct EdgeContact {
   Address first_shard;
   int shards = 0;
   std::string url;
+
+  bool operator==(const EdgeContact&) const = default;
+};
+
+struct InHouseEdge {
+  Subnet network;
+  EdgeContact edge;
+  bool only_gathers = false;  // It is an ordinary shard, which has most of that network's viewers.
+
+  bool operator==(const InHouseEdge&) const = default;
+};
+
+// Tracker to a listed edge that is not in-house itself, beside each answer: the next few in turn.
+struct InHouseEdges {
+  std::uint32_t token = 0;
+  int total = 0;
+  std::vector<InHouseEdge> edges;
+};
+
+// A site whose viewers feed each other in one shard, or all of an in-house edge's.
+struct LanReport {
+  Address site;
+  int shard = 0;
+  int viewers = 0;
+  Rate saved;
+};
+
+// Edge to each tracker, with its figures.
+struct LanReports {
+  std::uint32_t token = 0;
+  std::vector<LanReport> lans;
 };
 
 // What the organizer tells an edge. Only the tracker of a `broadcast` knows it.
@@ -350,7 +397,7 @@ struct Summons {
 using Message =
     std::variant<Request, Reply, Introduce, Knock, Announce, Status, Statement, Verdicts, VersionNotice, Copy,
                  Errand, Referral, SignedEdgeReport, EdgeAnswer, EdgeList, SeatClaims, SeatAnswer, EdgeHosts,
-                 DocumentPiece, Progress, SentFigures, Summons>;
+                 DocumentPiece, Progress, SentFigures, Summons, InHouseEdges, LanReports, Hail>;
 
 // Of what comes from a host that has a tracker, these are for our tracker: an Announce, a Copy, an Errand,
 // an EdgeList or SentFigures.

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <optional>
+
+#include "base/address.h"
 #include "base/units.h"
 #include "protocol/tracking/level.h"
 
@@ -23,6 +26,14 @@ struct Presence {
   Duration play_age{};
   Rate net_rate;  // What it takes from the safety net, or would if it were let.
   RungPresence ladder;
+  Rate from_lan;  // The video that it gets from other viewers behind its own line.
+};
+
+// Where a viewer is that may share a line with others.
+struct Whereabouts {
+  Address seen_as;
+  bool in_house = false;   // Its shard is inside its own network.
+  bool has_crowd = false;  // Many at its address feed each other.
 };
 
 // What a viewer has found out about its NAT. Those whom any one of them can talk to are a range of these.

@@ -12,7 +12,7 @@ constexpr Duration kMemory = 6s;
 constexpr double kDatagramBytes = 1200;
 constexpr double kSegmentBytes = 1448;
 
-// Of the losses. Beyond the queue of a short buffer, jitter fools nobody.
+// Of the losses. Behind a long queue that stands, neither jitter nor a keyframe fools anybody.
 constexpr double kClearMajority = 0.65;
 constexpr Duration kLongQueue = 60ms;
 // No radio loses so much for long. A queue that never drains, or is managed, shows no delay.
@@ -31,6 +31,8 @@ constexpr double kShareOnOwnLine = 0.1;
 constexpr double kGrowthPerSecond = 0.03;
 // TCP fills a long buffer only every few seconds, so the queue itself must count in between.
 constexpr Duration kYielding = 12s;
+// Of the first limit. A queue that still stands then is the other flow's own, and only overflows count.
+constexpr double kYieldsTo = 0.2;
 constexpr Rate kLeast = Rate::kbps(100);
 
 // Reports are far closer than any memory, so this is as good as an exponential, and the same everywhere.
@@ -53,15 +55,16 @@ void Guard::note_report(Instant now, const Report& report) {
   fade(elapsed);
   if (report.queue < kLongQueue || report.has_room || elapsed > kStanding) drained_ = now;
   const bool queue_stands = now - drained_ > kStanding;
-  const bool displaces = report.own_line && queue_stands && now - counted_ > kStanding && rate() > kLeast;
-  if (((is_congestion(report, loss) && !report.has_room) || displaces) &&
+  const bool yields = queue_stands && (!limit_ || *limit_ > first_limit_ * kYieldsTo);
+  const bool displaces = report.own_line && yields && now - counted_ > kStanding && rate() > kLeast;
+  if (((is_congestion(report, loss, queue_stands) && !report.has_room) || displaces) &&
       now - counted_ >= (limit_ ? report.round_trip : std::max(report.round_trip, kCutRest))) {
     counted_ = now;
     if (++overflows_ >= kLasting || limit_ || queue_stands) cut(now, report, queue_stands);
   }
   if (!limit_) return;
   if (report.queue < kLongQueue / 2) limit_ = *limit_ * (1 + kGrowthPerSecond * to_seconds(elapsed));
-  if (queue_stands) limit_ = *limit_ * kept(elapsed, kYielding);
+  if (yields) limit_ = *limit_ * kept(elapsed, kYielding);
   limit_ = std::max({*limit_, floor(report), kLeast});
   const bool is_slack = *limit_ > rate() * 2;
   if (is_slack && overflows_ < kFaded) limit_.reset();
@@ -76,18 +79,19 @@ void Guard::fade(Duration elapsed) {
   overflows_ *= kept(elapsed, kMemory);
 }
 
-bool Guard::is_congestion(const Report& report, double loss) {
+bool Guard::is_congestion(const Report& report, double loss, bool queue_stands) {
   loss_ += ((rate() < kLeast ? 0 : loss) - loss_) / 12;
   if (report.lost <= 0 || rate() < kLeast) return false;
   at_top_ += ((report.overflowed ? 1 : 0) - at_top_) / 8;
   if (report.overflowed) last_overflow_ = reported_;
-  return loss_ > kHeavyLoss || (report.overflowed && (at_top_ > kClearMajority || report.queue > kLongQueue));
+  return loss_ > kHeavyLoss || (report.overflowed && (at_top_ > kClearMajority || queue_stands));
 }
 
 void Guard::cut(Instant now, const Report& report, bool queue_stands) {
   if (now - cut_ < std::max(kCutRest, 2 * report.round_trip)) return;
   cut_ = now;
   const Rate first = rate() * (queue_stands ? 1 : kFirstLimit);
+  if (!limit_) first_limit_ = first;
   limit_ = std::max(limit_ ? std::min(*limit_ * kCut, first) : first, kLeast);
 }
 

@@ -48,11 +48,12 @@ class Guard {
   static constexpr Duration kBurst = 4ms;
 
   void fade(Duration elapsed);
-  [[nodiscard]] bool is_congestion(const Report& report, double loss);
+  [[nodiscard]] bool is_congestion(const Report& report, double loss, bool queue_stands);
   void cut(Instant now, const Report& report, bool queue_stands);
   [[nodiscard]] Rate floor(const Report& report) const;
 
   std::optional<Rate> limit_;
+  Rate first_limit_;
   Instant paid_off_ = kLongAgo;  // When a line of the limit's rate would have sent it all.
   Instant reported_ = kLongAgo;
   Instant last_overflow_ = kLongAgo;

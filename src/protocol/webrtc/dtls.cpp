@@ -220,9 +220,24 @@ void DtlsSession::advance_handshake(ByteView datagram, const DatagramSink& send)
   if (ERR_peek_error() != 0) ERR_clear_error();
 }
 
+bool DtlsSession::may_come_next(ByteView datagram) const {
+  return records_ && records_->is_just_ahead(datagram);
+}
+
+bool DtlsSession::is_authentic(ByteView datagram) const {
+  if (!records_ || !is_well_formed(datagram)) return false;
+  std::array<std::uint8_t, kMaxDatagram> buffer;
+  const ByteView record = datagram.first(kRecordHeader + (datagram[11] << 8 | datagram[12]));
+  return Records{*records_}.open(record, buffer).has_value();
+}
+
 void DtlsSession::write(ByteView plaintext, const DatagramSink& send) {
   std::array<std::uint8_t, kMaxDatagram> buffer;
-  if (!ended_ && established()) send(records_->seal(plaintext, buffer));
+  if (const std::size_t size = seal(plaintext, buffer); size > 0) send(ByteView{buffer}.first(size));
+}
+
+std::size_t DtlsSession::seal(ByteView plaintext, ByteSpan buffer) {
+  return !ended_ && established() ? records_->seal(plaintext, buffer).size() : 0;
 }
 
 void DtlsSession::resend(const DatagramSink& send) {

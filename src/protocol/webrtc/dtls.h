@@ -34,6 +34,11 @@ class DtlsSession {
   // Calls `deliver` with each record's plaintext.
   void receive(ByteView datagram, const DatagramSink& send, const std::function<void(ByteSpan)>& deliver);
   void write(ByteView plaintext, const DatagramSink& send);
+  // The same into `buffer`. Returns the record's size, or 0 if there is none.
+  [[nodiscard]] std::size_t seal(ByteView plaintext, ByteSpan buffer);
+  // Of a datagram's first record: whether its number is a little above the newest, and whether it opens.
+  [[nodiscard]] bool may_come_next(ByteView datagram) const;
+  [[nodiscard]] bool is_authentic(ByteView datagram) const;
   // Repeats the handshake's last flight, if its answer is overdue by OpenSSL's own clock.
   void resend(const DatagramSink& send);
 

@@ -38,6 +38,10 @@ constexpr double kChecksPerSecond = 5;
 // repeats one every 10 s, from a port of its own.
 constexpr double kLookupsPerSecond = 5;
 
+// Searches for the channel that a record from a new port belongs to. Each may look at all of a site's.
+constexpr double kMovesPerSecond = 200;
+constexpr int kMostTries = 32;  // Of keys, in one search.
+
 Address marked(Address address, bool browser) {
   address.browser = browser;
   return address;
@@ -52,6 +56,7 @@ Gateway::Gateway(Node& node, const Crypto& crypto, int max_channels, const Seed&
       audience_(std::move(audience)),
       replies_(replies_per_second(max_channels)),
       handshakes_(handshakes_per_second(max_channels)),
+      moves_(kMovesPerSecond),
       // With room for all, so that no iterator is invalidated by a newcomer.
       channels_(max_channels + 1, AddressHash{derive_random(crypto, seed, "channels").next()}),
       households_(max_channels, channels_.hash_function()),
@@ -62,7 +67,8 @@ Gateway::Gateway(Node& node, const Crypto& crypto, int max_channels, const Seed&
 void Gateway::handle_datagram(Instant now, const Datagram& datagram) {
   const bool stun = is_stun(datagram.bytes);
   if (!stun && !is_dtls(datagram.bytes)) return node_.handle_datagram(now, datagram);
-  const auto channel = channels_.find(datagram.from);
+  auto channel = channel_at(datagram.from);
+  if (channel == channels_.end()) channel = follow_move(now, datagram);
   const bool known = channel != channels_.end();
   payer_ = {now, datagram.from, known};
   if (stun) return handle_stun(now, datagram);
@@ -72,6 +78,32 @@ void Gateway::handle_datagram(Instant now, const Datagram& datagram) {
   } else if (known) {
     handle_record(now, datagram, channel);
   }
+}
+
+Gateway::Channels::iterator Gateway::channel_at(const Address& wire) {
+  const auto moved = moved_.find(wire);
+  const auto found = channels_.find(moved != moved_.end() ? moved->second : wire);
+  return found != channels_.end() && found->second.wire == wire ? found : channels_.end();
+}
+
+// A NAT may give a connection a new port. The browser cannot tell, since any port passes ICE's checks. So a
+// member's channel follows its newest record, but never to another host, at which a forger could aim it.
+Gateway::Channels::iterator Gateway::follow_move(Instant now, const Datagram& datagram) {
+  const Address& to = datagram.from;
+  if (datagram.bytes[0] != Records::kApplicationData || !households_.contains({to.ip}) ||
+      !moves_.take(now, to))
+    return channels_.end();
+  int tries = kMostTries;
+  const auto name = members_.next_to_go_at(to, [&](const Address& each) {
+    const DtlsSession& dtls = channels_.at(each).dtls;
+    return each.ip == to.ip && dtls.may_come_next(datagram.bytes) && tries-- > 0 &&
+           dtls.is_authentic(datagram.bytes);
+  });
+  if (!name) return channels_.end();
+  const auto channel = channels_.find(*name);
+  moved_.erase(std::exchange(channel->second.wire, to));
+  if (to != *name) moved_.emplace(to, *name);
+  return channel;
 }
 
 void Gateway::handle_wakeup(Instant now) {
@@ -85,8 +117,9 @@ std::optional<Transmit> Gateway::poll_transmit(Instant now, ByteSpan buffer) {
     if (const std::int64_t bytes = std::exchange(overhead_, 0); bytes > 0) node_.note_overhead(now, bytes);
     if (const auto transmit = node_.poll_transmit(now, buffer)) {
       if (!transmit->to.browser) return transmit;
-      take_in(now, transmit->to, buffer.first(transmit->size));
       overhead_ -= static_cast<std::int64_t>(transmit->size) + transmit->to.header_bytes();
+      if (const auto wrapped = wrap_for_member(*transmit, buffer)) return wrapped;
+      take_in(now, transmit->to, buffer.first(transmit->size));
       payer_.reset();
       send_message(transmit->to, buffer.first(transmit->size));
     } else if (urgent_acks_.empty()) {
@@ -102,11 +135,29 @@ std::optional<Transmit> Gateway::poll_transmit(Instant now, ByteSpan buffer) {
   return Transmit{.to = to, .size = bytes.size()};
 }
 
+// The way of nearly all video: a message that fits one packet goes back into its buffer, past the outbox.
+std::optional<Transmit> Gateway::wrap_for_member(const Transmit& message, ByteSpan buffer) {
+  const Address name = marked(message.to, false);
+  if (last_receiver_ == nullptr || last_receiver_->first != name) {
+    const auto found = channels_.find(name);
+    last_receiver_ = found != channels_.end() ? &*found : nullptr;
+  }
+  if (last_receiver_ == nullptr || last_receiver_->second.stranger) return std::nullopt;
+  Channel& channel = last_receiver_->second;
+  if (!Sctp::takes_one_packet(message.size)) return std::nullopt;
+  std::size_t size = 0;
+  const auto seal = [&](ByteView packet) { size = channel.dtls.seal(packet, buffer); };
+  channel.sctp.send_message(buffer.first(message.size), std::ref(seal));
+  if (size == 0) return std::nullopt;
+  overhead_ += static_cast<std::int64_t>(size) + channel.wire.header_bytes();
+  return Transmit{.to = channel.wire, .size = size};
+}
+
 // A bare request is shorter than its answer, so only those get one whose site has proved itself.
 void Gateway::handle_stun(Instant now, const Datagram& datagram) {
   const auto request = parse_binding_request(datagram.bytes);
   if (!request) return;
-  const auto channel = channels_.find(datagram.from);
+  const auto channel = channel_at(datagram.from);
   const bool known = channel != channels_.end();
   if (known && channel->second.dtls.established()) channel->second.expires = now + kSilenceLimit;
   const Bytes reply = binding_reply(*request, datagram.from);
@@ -136,28 +187,30 @@ void Gateway::handle_hello(Instant now, const Datagram& datagram) {
   });
   if (!session) return;
   payer_->proven = true;
-  if (const auto old = channels_.find(datagram.from); old != channels_.end()) close(old);
+  if (const auto old = channel_at(datagram.from); old != channels_.end()) close(old);
+  if (const auto namesake = channels_.find(datagram.from); namesake != channels_.end()) close(namesake);
   if (!admit(now, datagram.from)) return;
-  const auto channel =
-      channels_.emplace(datagram.from, Channel{std::move(*session), now, now + kHandshakeLimit});
+  const auto channel = channels_.emplace(
+      datagram.from, Channel{std::move(*session), datagram.from, now, now + kHandshakeLimit});
   handle_record(now, {.from = datagram.from, .arrived = datagram.arrived}, channel.first);
 }
 
 void Gateway::handle_record(Instant now, const Datagram& datagram, Channels::iterator found) {
+  const Address& name = found->first;
   Channel& channel = found->second;
   const int unacknowledged = channel.sctp.unacknowledged();
-  channel.dtls.receive(datagram.bytes, wire_to(datagram.from), [&](ByteSpan packet) {
+  channel.dtls.receive(datagram.bytes, wire_to(channel.wire), [&](ByteSpan packet) {
     channel.expires = now + kSilenceLimit;
     channel.sctp.handle_packet(packet, records_of(*found), [&](ByteSpan message) {
-      handle_message(now, {marked(datagram.from, true), message, datagram.arrived}, channel);
+      handle_message(now, {marked(name, true), message, datagram.arrived}, channel);
     });
   });
   if (channel.dtls.ended() || channel.sctp.ended()) return close(found);
-  note_fragments(datagram.from, channel.sctp);
+  note_fragments(name, channel.sctp);
   // Every second packet, as SCTP asks, unless an answer takes the acknowledgement along.
-  if (unacknowledged < 2 && channel.sctp.unacknowledged() >= 2) urgent_acks_.push_back(datagram.from);
+  if (unacknowledged < 2 && channel.sctp.unacknowledged() >= 2) urgent_acks_.push_back(name);
   if (channel.sctp.unacknowledged() > 0 || !channel.dtls.established()) {
-    unsettled_.insert(datagram.from);
+    unsettled_.insert(name);
     next_tick_ = std::min(next_tick_, now + kTick);
   }
 }
@@ -248,6 +301,8 @@ void Gateway::close(Channels::iterator channel) {
     households_.erase(ip);
   reassembling_.remove(channel->first);
   unsettled_.erase(channel->first);
+  moved_.erase(channel->second.wire);
+  last_receiver_ = nullptr;
   channels_.erase(channel);
 }
 
@@ -260,7 +315,8 @@ DatagramSink Gateway::wire_to(const Address& address) {
 }
 
 Sctp::Send Gateway::records_of(Channels::value_type& channel) {
-  return [this, &channel](ByteView packet) { channel.second.dtls.write(packet, wire_to(channel.first)); };
+  return
+      [this, &channel](ByteView packet) { channel.second.dtls.write(packet, wire_to(channel.second.wire)); };
 }
 
 }  // namespace mixcast::rtc

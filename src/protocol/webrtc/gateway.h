@@ -46,6 +46,7 @@ class Gateway final : public Node {
  private:
   struct Channel {
     DtlsSession dtls;
+    Address wire;  // Where it is now. It keeps the name that it began with.
     Instant opened;
     Instant expires;
     Sctp sctp;
@@ -53,13 +54,16 @@ class Gateway final : public Node {
     TokenBucket checks;
     bool stranger = true;
   };
-  using Channels = std::unordered_map<Address, Channel, AddressHash>;  // By the address on the wire.
+  using Channels =
+      std::unordered_map<Address, Channel, AddressHash>;  // By name: the first address on the wire.
   // The members at one IP address.
   struct Household {
     int members = 0;
     TokenBucket lookups;
   };
 
+  [[nodiscard]] Channels::iterator channel_at(const Address& wire);
+  [[nodiscard]] Channels::iterator follow_move(Instant now, const Datagram& datagram);
   void handle_stun(Instant now, const Datagram& datagram);
   [[nodiscard]] bool take_lookup(Instant now, const Address& from);
   void handle_hello(Instant now, const Datagram& datagram);
@@ -69,6 +73,7 @@ class Gateway final : public Node {
   [[nodiscard]] bool admit(Instant now, const Address& caller);
   void take_in(Instant now, const Address& browser, ByteView message);
   [[nodiscard]] Tag cookie_for(Instant now, const Address& caller) const;
+  [[nodiscard]] std::optional<Transmit> wrap_for_member(const Transmit& message, ByteSpan buffer);
   void send_message(Address to, ByteView message);
   void acknowledge(Instant now, const Address& address);
   void tick(Instant now);
@@ -89,8 +94,11 @@ class Gateway final : public Node {
   std::optional<PaidAnswers::Payer> payer_;  // Of what is sent next.
   FairRate replies_;
   FairRate handshakes_;
+  FairRate moves_;
   std::optional<DtlsListener> listener_;
   Channels channels_;
+  Channels::value_type* last_receiver_ = nullptr;
+  std::map<Address, Address> moved_;  // The names of channels that are elsewhere now, by that address.
   std::unordered_map<Address, Household, AddressHash> households_;  // With port 0.
   FairTable<Address> strangers_;                                    // Each channel is in one of these two.
   FairTable<Address> members_;

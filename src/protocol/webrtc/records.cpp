@@ -11,6 +11,8 @@ constexpr std::uint16_t kDtls12 = 0xfefd;
 constexpr std::size_t kKeyBytes = 16, kSaltBytes = 4, kNonceBytes = 8;
 // Where the header has its epoch and sequence number, which are as long as a nonce.
 constexpr std::size_t kNumberAt = 3;
+// A second of acknowledgements, which a shard does not read.
+constexpr std::uint64_t kLongestLeap = 1024;
 
 // Its place in the key block. A server opens what the client wrote, and seals its own.
 enum Writing { kClient, kServer };
@@ -44,7 +46,14 @@ std::optional<ByteSpan> Records::open(ByteView record, ByteSpan buffer) {
   if (!gcm::open(terms.key, terms.nonce, terms.additional, record.subspan(kHeader + kNonceBytes), plaintext))
     return std::nullopt;
   window_.record(number);
+  newest_ = std::max(newest_, number);
   return plaintext;
+}
+
+bool Records::is_just_ahead(ByteView record) const {
+  if (record.size() < kOverhead) return false;
+  const std::uint64_t number = __builtin_bswap64(Reader{record.subspan(kNumberAt)}.u64());
+  return number > newest_ && number - newest_ <= kLongestLeap;
 }
 
 ByteView Records::seal(ByteView plaintext, ByteSpan buffer) {

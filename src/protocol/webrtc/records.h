@@ -22,12 +22,15 @@ class Records {
 
   // The plaintext of one whole record, within `buffer`. Nothing if it is forged, replayed or too long.
   [[nodiscard]] std::optional<ByteSpan> open(ByteView record, ByteSpan buffer);
+  // Whether a record is newer than all that have opened, and by no more than a short loss explains.
+  [[nodiscard]] bool is_just_ahead(ByteView record) const;
   // A record of application data, within `buffer`, which must have room.
   [[nodiscard]] ByteView seal(ByteView plaintext, ByteSpan buffer);
 
  private:
   KeyBlock keys_;
   ReplayWindow window_;
+  std::uint64_t newest_ = 0;
   // The epoch and the sequence number. OpenSSL has used one for each time that it sent its Finished.
   std::uint64_t next_ = std::uint64_t{1} << 48 | 1024;
 };

@@ -10,7 +10,10 @@ namespace {
 using namespace sctp;
 
 constexpr std::size_t kAcknowledgements = kChunkHeader + 12 + kChunkHeader + 4;
-constexpr std::size_t kMaxPayload = kMaxSctpPacket - kCommonHeader - kChunkHeader - kDataHeader;
+// Nothing probes the path, and a browser's may be a tunnel. So a packet stays within 1,200 bytes (RFC 8831),
+// and with all its headers within IPv6's least MTU.
+constexpr std::size_t kMaxPayload = 1164;
+static_assert(kMaxPayload + kCommonHeader + kChunkHeader + kDataHeader <= kMaxSctpPacket);
 constexpr std::size_t kMaxHeartbeat = 256;
 // A browser cuts a datagram in two or three, and the pieces of a few may overtake each other.
 constexpr std::size_t kMaxFragments = 6;
@@ -69,6 +72,8 @@ void Sctp::send_message(ByteView message, const Send& send) {
     send(packet.finish());
   }
 }
+
+bool Sctp::takes_one_packet(std::size_t message_size) { return message_size <= kMaxPayload; }
 
 void Sctp::acknowledge(const Send& send) {
   if (unacknowledged_ == 0) return;

@@ -30,6 +30,7 @@ class Sctp {
   bool handle_packet(ByteSpan packet, const Send& send, const Deliver& deliver);
   // Does nothing before the browser has begun the association.
   void send_message(ByteView message, const Send& send);
+  [[nodiscard]] static bool takes_one_packet(std::size_t message_size);
   // For when no message has left that could carry the acknowledgement.
   void acknowledge(const Send& send);
 

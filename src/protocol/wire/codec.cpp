@@ -53,14 +53,16 @@ void put(Writer& out, const Offer& m) {
   }
   out.u8(std::min<int>(m.room, 15) | std::min<int>(m.urgent_room, 15) << 4);
   out.u8(m.repair_room);
-  out.u8(m.path_has_room << 1 | m.overflowed << 2 | m.cheated << 3 | m.isolated << 4 | m.plays << 5 |
-         m.full << 6 | m.captive << 7);
+  out.u8(int{m.importers.has_value()} | m.path_has_room << 1 | m.overflowed << 2 | m.cheated << 3 |
+         m.isolated << 4 | m.plays << 5 | m.full << 6 | m.captive << 7);
   // Zero means that it does not upload, however fast a server is.
   put_steps(out, m.packet_time > 0ms ? std::max(m.packet_time, kPacketTimeStep) : 0ms, kPacketTimeStep);
   out.u16(std::min<std::int64_t>(m.stream_rate.bits_per_second / 1000, UINT16_MAX));
   put_steps(out, m.interval, kIntervalStep);
   put_steps(out, m.decode_age, kDecodeAgeStep);
   put_steps(out, m.peak_age, kDecodeAgeStep);
+  if (!m.importers) return;
+  for (const Importer& each : *m.importers) out.u8(each.rank << 1 | int{each.is_self});
 }
 void get(Reader& in, Offer& m) {
   for (auto& lane : m.lanes) {
@@ -84,17 +86,44 @@ void get(Reader& in, Offer& m) {
   m.interval = in.u8() * kIntervalStep;
   m.decode_age = in.u8() * kDecodeAgeStep;
   m.peak_age = in.u8() * kDecodeAgeStep;
+  if ((flags & 1) == 0) return;
+  for (Importer& each : m.importers.emplace()) {
+    const std::uint8_t byte = in.u8();
+    each = {static_cast<std::uint8_t>(byte >> 1), (byte & 1) != 0};
+  }
 }
 
-void put(Writer& out, const StandingOrder& m) {
+// Usually all but the newest few segments are held, so the bits' high bytes go without saying.
+void put(Writer& out, const Holdings& m) {
+  const int bytes = (std::bit_width(~m.bits) + 7) / 8;
+  out.u48(m.newest);
+  out.u8(m.since_keyframe);
+  out.u8(m.runs.size() | bytes << 4);
+  for (int i = 0; i < bytes; ++i) out.u8(m.bits >> 8 * i);
+  for (const auto& run : m.runs) {
+    out.u16(run.first);
+    out.u16(run.last);
+  }
+}
+void get(Reader& in, Holdings& m) {
+  m = {.newest = in.u48(), .bits = UINT64_MAX, .since_keyframe = in.u8()};
+  const std::size_t counts = in.u8();
+  if (counts % 16 > Holdings::kRuns || counts / 16 > sizeof(m.bits)) return in.reject();
+  for (std::size_t i = 0; i < counts / 16; ++i) m.bits ^= std::uint64_t{in.u8() ^ 0xffU} << 8 * i;
+  for (std::size_t i = 0; i < counts % 16; ++i) m.runs.push_back({.first = in.u16(), .last = in.u16()});
+}
+
+// An order that began in the last half hour or so counts back from the sender's newest segment.
+void put(Writer& out, const StandingOrder& m, SegmentId newest) {
   const bool ends = m.until != kNoEnd;
-  out.u8(m.lane | m.urgent << 3 | m.sealed << 4 | ends << 5 | m.lean << 6);
+  const bool recent = m.from <= newest && newest - m.from <= UINT16_MAX;
+  out.u8(m.lane | m.urgent << 3 | m.sealed << 4 | ends << 5 | m.lean << 6 | recent << 7);
   out.u8(m.serial);
   out.u8(m.bid);
-  out.u48(m.from);
+  recent ? out.u16(newest - m.from) : out.u48(m.from);
   if (ends) out.u48(m.until);
 }
-void get(Reader& in, StandingOrder& m) {
+void get(Reader& in, StandingOrder& m, SegmentId newest) {
   const int flags = in.u8();
   m.lane = checked_lane(in, flags);
   m.urgent = flags >> 3 & 1;
@@ -102,7 +131,8 @@ void get(Reader& in, StandingOrder& m) {
   m.lean = flags >> 6 & 1;
   m.serial = in.u8();
   m.bid = in.u8();
-  m.from = in.u48();
+  m.from = flags >> 7 ? newest - in.u16() : in.u48();
+  if (m.from < 0) in.reject();
   if (flags >> 5 & 1) m.until = in.u48();
 }
 
@@ -126,16 +156,9 @@ void put(Writer& out, const Status& m) {
   out.u8(m.orders.size() | m.grants.size() << 3 | m.echo.has_value() << 6 | (m.alarm >= kAlarmStep) << 7);
   if (m.alarm >= kAlarmStep) out.u8(m.alarm / kAlarmStep);
   if (m.echo) put(out, *m.echo);
-  out.u48(m.holdings.newest);
-  out.u64(m.holdings.bits);
-  out.u8(m.holdings.since_keyframe);
-  out.u8(m.holdings.runs.size());
-  for (const auto& run : m.holdings.runs) {
-    out.u16(run.first);
-    out.u16(run.last);
-  }
+  put(out, m.holdings);
   put(out, m.offer);
-  for (const auto& order : m.orders) put(out, order);
+  for (const auto& order : m.orders) put(out, order, m.holdings.newest);
   for (const auto& grant : m.grants) put(out, grant);
 }
 void get(Reader& in, Status& m) {
@@ -145,12 +168,9 @@ void get(Reader& in, Status& m) {
   if (orders > kLanes || grants > kLanes) return in.reject();
   if (flags >> 7) m.alarm = in.u8() * kAlarmStep;
   if (flags >> 6 & 1) get(in, m.echo.emplace());
-  m.holdings = {.newest = in.u48(), .bits = in.u64(), .since_keyframe = in.u8()};
-  const std::size_t runs = in.u8();
-  if (runs > Holdings::kRuns) return in.reject();
-  for (std::size_t i = 0; i < runs; ++i) m.holdings.runs.push_back({.first = in.u16(), .last = in.u16()});
+  get(in, m.holdings);
   get(in, m.offer);
-  for (int i = 0; i < orders; ++i) get(in, m.orders.emplace_back());
+  for (int i = 0; i < orders; ++i) get(in, m.orders.emplace_back(), m.holdings.newest);
   for (int i = 0; i < grants; ++i) get(in, m.grants.emplace_back());
 }
 
@@ -229,12 +249,15 @@ void put(Writer& /*out*/, const Goodbye& /*m*/) {}
 void get(Reader& /*in*/, Goodbye& /*m*/) {}
 
 void put(Writer& out, const Standby& m) {
-  out.u8(m.lane | m.leaving << 3);
+  out.u8(m.lane | m.leaving << 3 | m.pulses << 4);
   out.contact(m.contact);
 }
 void get(Reader& in, Standby& m) {
   const std::uint8_t flags = in.u8();
-  m = {.lane = checked_lane(in, flags & ~8), .leaving = (flags & 8) != 0, .contact = in.contact()};
+  m = {.lane = checked_lane(in, flags & ~(8 | 16)),
+       .leaving = (flags & 8) != 0,
+       .contact = in.contact(),
+       .pulses = (flags & 16) != 0};
 }
 
 void put(Writer& out, const Pass& m) {

@@ -18,9 +18,9 @@ inline constexpr std::size_t kStampBytes = 2;
 // The most that a message can take, not counting a row, a seal or padding.
 inline constexpr std::size_t kCodedOverhead = 2 + kSegmentHeaderBytes;
 inline constexpr std::size_t kProbeOverhead = 3;
-inline constexpr std::size_t kMinStatusBytes = 45;
+inline constexpr std::size_t kMinStatusBytes = 37;
 inline constexpr std::size_t kMaxStatusBytes =
-    kMinStatusBytes + 1 + 4 * Holdings::kRuns + kLanes * (15 + 3 + 2 * Path::static_capacity);
+    kMinStatusBytes + kLanes + 1 + 8 + 4 * Holdings::kRuns + kLanes * (15 + 3 + 2 * Path::static_capacity);
 inline constexpr std::size_t kPassBytes = 2 + std::max(sizeof(Pass), sizeof(PassKey));
 inline constexpr std::size_t kMaxNoteBytes = 40;  // Any other message.
 

@@ -117,6 +117,14 @@ struct Holdings {
 inline constexpr Duration kRoomSpan = 200ms;
 
 // What the sender of a Status could do for its receiver.
+// Who brings a lane into a host's LAN: see Lan.
+struct Importer {
+  static constexpr int kTop = 127;
+
+  std::uint8_t rank = 0;  // None while the lane has no supplier.
+  bool is_self = false;
+};
+
 struct Offer {
   struct LaneOffer {
     std::optional<Duration> age;  // Of the lane's packets as they would leave. None: not for you.
@@ -140,6 +148,7 @@ struct Offer {
   Duration interval{};    // Between segments, so that a joiner can tell how old an advertised keyframe is.
   Duration decode_age{};  // When it typically has a segment verified.
   Duration peak_age{};    // And at the latest, lately. Zero if it does not play.
+  std::optional<std::array<Importer, kLanes>> importers;  // Only for a mate.
 };
 
 // "For each packet of this lane that reaches you, push me a mix of all that you hold of that segment."
@@ -259,6 +268,7 @@ struct Standby {
   Lane lane = 0;
   bool leaving = false;  // "It does so now."
   Contact contact;
+  bool pulses = false;  // "Until I say otherwise, you hear from me at every tick."
 };
 
 // In an event with tickets: a tracker's word that the sender holds one.

@@ -28,4 +28,12 @@ class Progress {
 
 std::string_view name_of(Progress::State state);
 
+// A played segment may have waited for a starved thread, or in a paused process. It is then skipped, since
+// its age is no longer what it says.
+inline ViewerEvent unless_too_late(Instant now, ViewerEvent event) {
+  const auto* played = std::get_if<Played>(&event);
+  if (played != nullptr && now > played->latest) return Skipped{played->segment.id, played->segment.id};
+  return event;
+}
+
 }  // namespace mixcast

@@ -35,13 +35,11 @@ std::string Showing::rung_name() const {
 }
 
 void Showing::note(Instant now, ViewerEvent event) {
-  // It may have waited for a starved thread, or in a paused process.
-  if (const auto* played = std::get_if<Played>(&event); played != nullptr && now > played->latest)
-    event = Skipped{played->segment.id, played->segment.id};
+  event = unless_too_late(now, std::move(event));
   progress_.note(now, event);
   if (auto* played = std::get_if<Played>(&event)) {
     if (std::exchange(rung_, played->rung) != played->rung) counters_.note_switch();
-    counters_.renumber(played->segment.media);
+    if (joins_counters_) counters_.renumber(played->segment.media);
     feed_.play(now, played->age, std::move(played->segment), {rung_, rung_name() == kAudioRungName});
   }
   if (std::holds_alternative<Ended>(event)) feed_.end();
@@ -71,6 +69,7 @@ std::string Showing::status_json(Instant now) const {
       {"stream_kbps", stats_.stream_rate.to_kbps()},
       {"upload_kbps", upload_.rate().to_kbps()},
       {"max_upload_kbps", max_upload_ ? json(max_upload_->to_kbps()) : json()},
+      {"poisoned", stats_.poisoned},
       {"server_bytes", stats_.server_bytes},
       {"peer_bytes", stats_.peer_bytes},
       {"sent_bytes", stats_.bytes_sent}};

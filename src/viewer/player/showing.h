@@ -14,7 +14,9 @@ class Showing {
   // For its viewer: the page's players need the rest of the 6 s.
   static constexpr Duration kMostDelay = 5s;
 
-  explicit Showing(std::optional<Rate> max_upload) : max_upload_(max_upload) {}
+  // The page's own players need no CounterJoiner, and so get the very bytes that were published.
+  explicit Showing(std::optional<Rate> max_upload, bool joins_counters = true)
+      : max_upload_(max_upload), joins_counters_(joins_counters) {}
 
   void set_max_upload(std::optional<Rate> most) { max_upload_ = most; }
   void set_ladder(const Ladder& ladder) { ladder_ = ladder; }
@@ -33,6 +35,7 @@ class Showing {
   [[nodiscard]] std::string rung_name() const;
 
   std::optional<Rate> max_upload_;
+  bool joins_counters_;
   Ladder ladder_;
   std::string wish_;
   Rung rung_ = kWholeStream;  // Of the last played segment.

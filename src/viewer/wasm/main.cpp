@@ -27,8 +27,8 @@ FROM_WORKER(video) void worker_video(int stream, const std::uint8_t* media, std:
 FROM_WORKER(videoEnd) void worker_video_end(int stream);
 FROM_WORKER(status)
 void worker_status(const char* json, std::size_t size, bool plays_streamed, bool edge_is_lost, bool is_stuck,
-                   bool line_is_full, int ceiling, const char* shard, std::size_t shard_size, int links,
-                   int rtp_links);
+                   bool line_is_full, double in_hand, double needs, int ceiling, const char* shard,
+                   std::size_t shard_size, int links, int rtp_links);
 FROM_WORKER(event) void worker_event(const char* json, std::size_t size);
 
 // There is one thread, and it never exits.
@@ -101,7 +101,7 @@ class Peer {
   Peer(const ViewerConfig& config, const Seed& seed, bool has_net, bool logs_events)
       : viewer_(read_clock(), real_crypto(), config, seed),
         switchboard_(connections_, config.trackers, true),
-        showing_(config.max_upload),
+        showing_(config.max_upload, false),
         logs_events_(logs_events) {
     if (has_net) net_.emplace(viewer_, Channel{real_crypto(), config.channel});
   }
@@ -202,8 +202,9 @@ class Peer {
     const std::string shard = viewer_.trackers().edge() ? viewer_.trackers().edge()->address.to_string() : "";
     const auto [links, rtp_links] = switchboard_.browser_links();
     worker_status(status.data(), status.size(), stream_.is_played(now), edge_.is_lost(now),
-                  stream_.is_stuck(now), stream_.line_is_full(), viewer_.ceiling(), shard.data(),
-                  shard.size(), links, rtp_links);
+                  stream_.is_stuck(now), stream_.line_is_full(), to_ms(stream_.in_hand(now)),
+                  static_cast<double>(stream_.needs(now)), viewer_.ceiling(), shard.data(), shard.size(),
+                  links, rtp_links);
   }
 
   Viewer viewer_;

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "protocol/delivery/handover.h"
 #include "protocol/mesh/viewer.h"
 
 namespace mixcast {
@@ -45,7 +46,30 @@ class StreamBacking {
            (last == nullptr || last->body()->born() <= taken_born_);
   }
 
-  [[nodiscard]] bool line_is_full() const { return viewer_.neighbors().full(); }
+  // For how long it can play on.
+  [[nodiscard]] Duration in_hand(Instant now) const {
+    const Playback& playback = viewer_.playback();
+    return playback.playing() ? std::max<Duration>(held_until() + playback.delay() - now, 0ms) : 0ms;
+  }
+
+  // The number from which a stream is to go on: the first that it lacks, or better the switch point before
+  // that, if a lower rung can come before it is due. 0 if it holds nothing.
+  [[nodiscard]] SegmentId needs(Instant now) const {
+    const Playback& playback = viewer_.playback();
+    const HeldSegment* last = playback.playing() ? last_in_row() : nullptr;
+    if (last == nullptr) return 0;
+    const auto& lean = viewer_.lean();
+    const Instant oldest = lean ? lean->from() - Playback::kSameBirth : now - playback.delay() + kOpening / 2;
+    SegmentId first = last->body()->index().end();
+    for (const auto& [id, piece] : playback.store().from(playback.cursor())) {
+      if (id > last->header().id || piece->body()->rung() == kWholeStream) break;
+      if (piece->header().keyframe && piece->born() > oldest) first = piece->body()->index().first;
+    }
+    return first;
+  }
+
+  // With a part of the viewer's own.
+  [[nodiscard]] bool line_is_full() const { return viewer_.neighbors().full() && !viewer_.lean(); }
 
   // Whether a lower rung is about to relieve a full downlink. A stream would only delay that.
   [[nodiscard]] bool steps_down(Instant now) const {
@@ -56,20 +80,18 @@ class StreamBacking {
 
   // Whether the neighbors get video that the mesh may not bring this viewer in time.
   [[nodiscard]] bool is_stuck(Instant now) const {
-    if (viewer_.swarm().waits()) return true;
+    if (viewer_.swarm().waits() || viewer_.lean()) return true;
     const Playback& playback = viewer_.playback();
     if (!playback.playing() || steps_down(now)) return false;
-    const HeldSegment* last = last_in_row();
-    // It has given up this rung's lanes for another's, so this one ends on purpose.
-    const bool cuts_over = supplied_lanes() == 0 && !viewer_.swarm().lanes().any_urgent(now);
-    if (cuts_over && now - playback.played_at() < tuning::kTwoTries) return false;
-    const Instant hole = last != nullptr ? last->born() : playback.played_at() - playback.delay();
-    if (!line_is_full() && &playback.store() == &viewer_.store()) {
+    const Instant hole = held_until();
+    if (!line_is_full()) {
       // Until the longest, a pause of the encoder looks like a stream that moves. It must not send all to the
       // edge.
-      const Duration patience =
-          is_left_behind() ? std::clamp(playback.delay() - kOpening, kFresh, kLongestHole) : kLongestHole;
-      return now - hole > patience && viewer_.exchange().stream_moves(now);
+      const bool is_switching = viewer_.held_across_switch().has_value();
+      const Duration patience = is_switching || is_left_behind()
+                                    ? std::clamp(playback.delay() - kOpening, kYoungestHole, kLongestHole)
+                                    : kLongestHole;
+      return now - hole > patience && (is_switching || viewer_.exchange().stream_moves(now));
     }
     // A stream would share the line with a backlog, so the picture must stand, and fresh video must show that
     // the line has room.
@@ -81,9 +103,10 @@ class StreamBacking {
  private:
   // A hole that is younger may yet be repaired.
   static constexpr Duration kFresh = tuning::kLiveAge + tuning::kStillLive;
+  static constexpr Duration kYoungestHole =
+      tuning::kLiveAge + tuning::kTwoTries;  // However short the delay is.
   static constexpr Duration kLongestHole = 2200ms;
-  // For the page to hear of a hole, and for a stream to fill it.
-  static constexpr Duration kOpening = 900ms;
+  static constexpr Duration kOpening = delivery::kOpening;
   // Repairs bring the other two.
   static constexpr int kEnoughLanes = wire::kLanes - 2;
   static constexpr Duration kLongestSilence = 1100ms;
@@ -111,6 +134,14 @@ class StreamBacking {
 
   [[nodiscard]] const HeldSegment* last_in_row() const {
     return viewer_.playback().store().last_in_row(viewer_.playback().cursor());
+  }
+
+  // The birth of the last piece that it can play.
+  [[nodiscard]] Instant held_until() const {
+    const Playback& playback = viewer_.playback();
+    const HeldSegment* last = last_in_row();
+    return viewer_.held_across_switch().value_or(last != nullptr ? last->born()
+                                                                 : playback.played_at() - playback.delay());
   }
 
   // Whether a neighbor has video from well behind the hole. The last few segments before a pause reach only

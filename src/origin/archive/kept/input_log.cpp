@@ -4,6 +4,7 @@
 #include <sys/file.h>
 
 #include <map>
+#include <thread>
 
 #include "media/connection.h"
 #include "media/log_rest.h"
@@ -16,6 +17,9 @@ namespace {
 constexpr std::size_t kLabelBytes = 17;  // An earlier form lacks the clock.
 // The last stored picture may begin in the file before the last.
 constexpr std::size_t kLastFiles = 2;
+// The room of what has given way may show only later.
+constexpr Duration kRoomPeriod = 100ms;
+constexpr int kMostTries = 100;
 
 Fd locked(const Path& folder, int how) {
   Fd lock{::open(folder.c_str(), O_RDONLY | O_CLOEXEC)};
@@ -65,10 +69,14 @@ Result<Segment> read_end_of(TakeId take, const Path& data) {
   return end;
 }
 
-Result<> spool_log(const Path& data) {
+Result<> spool_log(const Path& data, const Retention& retention) {
   std::vector<KeptLoss> losses;
   const auto cuts = read_input_log(data, &losses);
-  if (!cuts) return fail("{}", cuts.error());
+  if (!cuts) {
+    warn("lost the input that waited in the log at the last crash or stop: " + cuts.error());
+    note_unread(unread_input(data, wall_clock(), 0));
+    return {};
+  }
   std::ranges::for_each(losses, note_unread);
   Disk disk;
   const Salt salt{Reader{fresh_seed()}.u64()};
@@ -78,10 +86,11 @@ Result<> spool_log(const Path& data) {
       bytes += record_bytes(rest[count++]);
     const auto part = std::exchange(rest, rest.subspan(count)).first(count);
     const Path file = chunk_path(kept_in(data), part.front().id, salt);
-    if (!write_kept(file, 0, part, disk)) {
+    for (int tries = 0; !write_kept(file, 0, part, disk); std::this_thread::sleep_for(kRoomPeriod)) {
+      const bool is_full = errno == ENOSPC;
       auto failed = fail_errno("cannot write {}", file.string());
       ::unlink(file.c_str());
-      return failed;
+      if (!is_full || ++tries > kMostTries || !retention.give_way(data, kChunkBytes, disk)) return failed;
     }
     note_held(file, {Held::Edge::of(part.front()), Held::Edge::of(part.back())});
     if (rest.empty() && part.back().previous == 0) seal_kept(file);
@@ -97,15 +106,21 @@ void remove_log(const Path& folder) {
 
 }  // namespace
 
-void adopt_input_log(const Path& data) {
-  if (!locked(input_log_in(data), LOCK_SH)) return;
-  if (const auto spooled = spool_log(data); !spooled)
-    warn("lost the input that waited in the log at the last crash or stop: " + spooled.error());
-  remove_log(input_log_in(data));
+Result<> adopt_input_log(const Path& data, const Retention& retention) {
+  if (!locked(input_log_in(data), LOCK_SH)) return {};
+  return spool_log(data, retention)
+      .map([&] { remove_log(input_log_in(data)); })
+      .map_error([](const std::string& why) {
+        return "input from before the last crash or stop has yet to be stored, and an export has it "
+               "meanwhile. "
+               "Make "
+               "room, and start again: " +
+               why;
+      });
 }
 
-Result<InputLogFolder> InputLogFolder::create(const Path& data) {
-  adopt_input_log(data);
+Result<InputLogFolder> InputLogFolder::create(const Path& data, const Retention& retention) {
+  if (const auto adopted = adopt_input_log(data, retention); !adopted) return fail("{}", adopted.error());
   const Path path = input_log_in(data);
   Disk disk;
   Fd lock{create_folders(path, disk) ? ::open(path.c_str(), O_RDONLY | O_CLOEXEC) : -1};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/segment.h"
+#include "origin/archive/retention.h"
 #include "platform/os/system.h"
 
 // mixcast-ingest appends all input to a RollingLog before it waits for anything: the origin, the transcoder
@@ -16,7 +17,7 @@ inline Path input_log_in(const Path& data) { return data / "ahead"; }
 class InputLogFolder {
  public:
   // It adopts an earlier log first.
-  static Result<InputLogFolder> create(const Path& data);
+  static Result<InputLogFolder> create(const Path& data, const Retention& retention = {});
   InputLogFolder(InputLogFolder&&) = default;
   ~InputLogFolder();
 
@@ -43,7 +44,8 @@ void unlabel_input_log(const Path& data);
 // What a crash or a stop has left only there, as cuts of the spool. None while its server runs.
 // The losses that are marked among them are added to `losses`.
 Result<std::vector<Segment>> read_input_log(const Path& data, std::vector<KeptLoss>* losses = nullptr);
-// At a start: moves that into the spool, or warns of its loss.
-void adopt_input_log(const Path& data);
+// At a start: moves that into the spool. A log that cannot be read is marked as a loss, and one that cannot
+// be moved stays.
+Result<> adopt_input_log(const Path& data, const Retention& retention = {});
 
 }  // namespace mixcast

@@ -86,7 +86,7 @@ bool Thinner::step() {
       const bool is_judged = needed != needed_.end() && newest < needed->second;
       const auto held = is_judged || size_of(files[i]) == 0 ? std::nullopt : read_held(files[i]);
       // Only the next file shows that a partner will not add to this one.
-      if (!held || held->last.id + 1 != first_in_chunk(files[i + 1]) || held->last.born + kMostSkew > newest)
+      if (!held || held->last.id + 1 != first_in_chunk(files[i + 1]) || held->last.born > newest - kMostSkew)
         continue;
       if (may_repeat_segments(files[i], *held) && is_redundant(data_, *chunks, files[i], *held)) {
         remove_kept(files[i]);

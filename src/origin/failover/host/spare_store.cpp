@@ -27,12 +27,14 @@ EventId name_of(const Path& file, Duration span = {}) {
 }
 
 Note mark_of(const Path& file, const Held& held) {
+  // The mark of a loss whose extent is unknown reaches from the earliest time to the latest.
+  const Duration span = std::max(held.last.born, EventTime{}) - std::max(held.first.born, EventTime{});
   return {NoteKind::kSpare,
           range_of(file) + held.last.id,
           is_sealed(file) ? 1U : 0U,
           range_of(file) + first_in_chunk(file),
           floor<std::chrono::milliseconds>(held.last.born),
-          name_of(file, held.last.born - held.first.born)};
+          name_of(file, span)};
 }
 
 void label(Segment& cut, const Path& file, std::size_t offset) {

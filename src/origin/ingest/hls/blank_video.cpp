@@ -5,6 +5,8 @@
 #include <bit>
 #include <string>
 
+#include "media/cargo.h"
+
 namespace mixcast::ingest::hls {
 namespace {
 
@@ -15,7 +17,7 @@ enum Header : std::uint8_t {
   kPps = 0x68,
   kIdr = 0x65,
   kSlice = 0x41,
-  kCargo = 0x18
+  kCargo = cargo::kNalHeader
 };
 
 std::string exp_golomb(unsigned value) {

@@ -16,9 +16,11 @@ Cursor::News Cursor::review(Instant now, const Playlist& playlist) {
   if (entries.empty()) return {};
   const std::int64_t first = entries.front().sequence;
   if (!next_) {
-    next_ = first <= 1 && entries.size() <= kJustBegun ? first : entries.back().sequence;
+    const std::int64_t lead = shared_ && *shared_ >= first ? entries.back().sequence - *shared_ : 0;
+    const Entry& newest = entries.end()[-1 - (lead >= 0 && lead <= 2 && !playlist.has_ended ? lead : 0)];
+    next_ = first <= 1 && entries.size() <= kJustBegun ? first : newest.sequence;
     window_start_ = first;
-    if (!takes_newest_ || playlist.has_ended) pass(entries.back());
+    if (!takes_newest_ || playlist.has_ended) pass(newest);
   }
   if (is_renumbered(playlist)) {
     if (const auto same = std::ranges::find(entries, names_.front(), name_of); same != entries.end())

@@ -22,7 +22,9 @@ class Cursor {
   };
 
   // It begins with the newest segment, or the first of a packager that has just begun. Or else with the next.
-  explicit Cursor(bool takes_newest) : takes_newest_(takes_newest) {}
+  // The number `shared` counts as the newest if it is one of the last three.
+  explicit Cursor(bool takes_newest, std::optional<std::int64_t> shared = {})
+      : takes_newest_(takes_newest), shared_(shared) {}
 
   // What is listed after our place. A restart or a miss is told once.
   [[nodiscard]] News review(Instant now, const Playlist& playlist);
@@ -34,6 +36,7 @@ class Cursor {
   [[nodiscard]] bool has_restarted(Instant now, const Playlist& playlist);
 
   bool takes_newest_;
+  std::optional<std::int64_t> shared_;
   std::optional<std::int64_t> next_;
   std::deque<std::string> names_;  // Of the segments before that, the newest first.
   std::int64_t window_start_ = 0;  // The first number in the latest playlist that had news.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/result.h"
@@ -23,19 +24,25 @@ struct Download {
   Duration behind{};       // How long the segments after it play, which are listed already.
   std::size_t listed = 0;  // How many segments its playlist has, up to this one.
   bool is_discontinuous = false;
+  bool is_spare = false;  // A partner publishes, and fetches it too.
 };
 
 // Makes one live MPEG-TS of all tracks' segments. It owns no clock.
 class Muxer {
  public:
+  struct Paced {
+    Instant due = kLongAgo;
+    Bytes packets;
+  };
+
   virtual ~Muxer() = default;
 
   // After a failure it is of no more use.
   virtual Result<> add(Instant now, Download download) = 0;
-  // The TS packets that are due.
-  [[nodiscard]] virtual Bytes poll(Instant now) = 0;
+  // The TS packets whose order is settled. They may be due later.
+  [[nodiscard]] virtual std::vector<Paced> poll(Instant now) = 0;
   // Also those that could wait, and that a recording needs.
-  [[nodiscard]] virtual Bytes flush(Instant now) { return poll(now); }
+  [[nodiscard]] virtual std::vector<Paced> flush(Instant now) { return poll(now); }
   [[nodiscard]] virtual Instant next_wakeup() const = 0;
   [[nodiscard]] virtual bool is_empty() const = 0;
   // Only a packager that outruns real time fills it.

@@ -1,5 +1,6 @@
 #include "origin/ingest/hls/follower.h"
 
+#include <boost/container_hash/hash.hpp>
 #include <set>
 
 #include "origin/ingest/hls/cursor.h"
@@ -15,7 +16,8 @@ constexpr Duration kPlaylistPatience = 4s;
 constexpr Duration kPollPeriod = 200ms;  // While a segment is due. Each wait adds to every viewer's delay.
 constexpr Duration kIdlePeriod = 1s;
 constexpr int kStallTargets = 3;
-constexpr Duration kLongestRetrying = 6s;         // For one segment, while later ones wait.
+constexpr std::size_t kSegmentsRemembered = 64;
+constexpr Duration kLongestRetrying = 6s;         // For one segment, while later ones can be had.
 constexpr Duration kLongestCarriedBacklog = 30s;  // The mesh takes twice as long to catch up.
 constexpr Duration kComplaintPeriod = 30s;
 
@@ -50,9 +52,19 @@ Result<> check_names(const Playlist& playlist) {
 }
 
 Result<> check(const Playlist& playlist, const Wishes& wishes) {
-  if (playlist.is_on_demand) return fail("it is video on demand (EXT-X-PLAYLIST-TYPE:VOD), and not live");
   if (wishes.is_carried) return check_names(playlist);
   return playlist.entries.empty() ? Result<>{} : check_opening(playlist.entries.back());
+}
+
+std::optional<std::int64_t> newest_of_all(const Site& site, const Lineup& lineup) {
+  http::Downloader downloader{{}};
+  std::set<std::int64_t> newest;
+  for (std::string ignored; const Track& track : lineup.tracks) {
+    const auto playlist = fetch_playlist(downloader, track.uri, site.wishes, ignored);
+    if (!playlist) break;  // Its patience would hold up the start.
+    if (!playlist->entries.empty()) newest.insert(playlist->entries.back().sequence);
+  }
+  return newest.empty() ? std::nullopt : std::optional{*newest.begin()};
 }
 
 }  // namespace
@@ -88,8 +100,8 @@ tl::expected<Playlist, Trouble> fetch_playlist(http::Downloader& downloader, con
 
 class Follower::TrackFollower {
  public:
-  TrackFollower(Follower& owner, std::size_t track, bool takes_newest, const std::stop_token& stop)
-      : owner_(owner), track_(track), stop_(stop), downloader_(stop), cursor_(takes_newest) {}
+  TrackFollower(Follower& owner, std::size_t track, Cursor cursor, const std::stop_token& stop)
+      : owner_(owner), track_(track), stop_(stop), downloader_(stop), cursor_(std::move(cursor)) {}
 
   void run() {
     while (!stop_.stop_requested()) {
@@ -100,6 +112,8 @@ class Follower::TrackFollower {
   }
 
  private:
+  enum class Back : std::uint8_t { kNo, kUnexplained, kRepeating };
+
   // Returns when to poll again.
   Instant poll() {
     const Instant began = host_now();
@@ -114,7 +128,7 @@ class Follower::TrackFollower {
     owner_.note_target(playlist->target);
     Cursor::News news = cursor_.review(began, *playlist);
     if (news.has_restarted || news.missed > 0) {
-      note_break(news);
+      note_break(news, *playlist);
       // Another packager's playlist may reach back to what we have had.
       news.entries = keep_last(news.entries, began - grown_at_ + playlist->target);
     }
@@ -152,15 +166,23 @@ class Follower::TrackFollower {
     for (const Entry& entry : entries) {
       behind -= entry.duration;
       auto download = entry.is_gap ? fail("the playlist marks it as a gap") : fetch(entry, playlist.target);
-      failing_since_ = download ? kNever : std::min(failing_since_, host_now());
-      if (!download && !entry.is_gap && host_now() - failing_since_ < kLongestRetrying) return false;
+      if (!download && !entry.is_gap) {
+        failing_since_ = std::min(failing_since_, host_now());
+        if (!may_give_up(entry, playlist)) return false;
+        download = fetch(entry, playlist.target);  // The server may have come back just now.
+      }
+      if (stop_.stop_requested()) return false;
       cursor_.pass(entry);
-      const bool follows_break = std::exchange(has_break_, !download);
       if (!download) {
-        if (!stop_.stop_requested())
-          tell(fmt::format("lost the segment {}: {}", entry.media.name(), download.error()));
+        has_break_ = true;
+        if (!entry.is_gap) owner_.has_loss_ = true;
+        tell(fmt::format("{} the segment {}: {}", entry.is_gap ? "left out" : "lost", entry.media.name(),
+                         download.error()));
         continue;
       }
+      failing_since_ = kNever;
+      if (is_repeat(*download)) continue;
+      const bool follows_break = std::exchange(has_break_, false);
       download->behind = behind;
       download->listed = entry.sequence - playlist.entries.front().sequence + 1;
       download->is_discontinuous = entry.is_discontinuous || follows_break;
@@ -169,15 +191,41 @@ class Follower::TrackFollower {
     return true;
   }
 
+  // While the newest cannot be had either, the server is down, and waiting costs nothing.
+  bool may_give_up(const Entry& entry, const Playlist& playlist) {
+    const Entry& newest = playlist.entries.back();
+    return host_now() - failing_since_ >= kLongestRetrying &&
+           (playlist.has_ended || (&entry != &newest && download(newest.media, playlist.target)));
+  }
+
+  // A playlist that has gone back is a cache's or a backup's for as long as it lists what we have had.
+  bool is_repeat(const Download& segment) {
+    const std::pair seen{segment.name, boost::hash_range(segment.bytes.begin(), segment.bytes.end())};
+    const bool is_known = std::ranges::count(had_, seen) > 0;
+    if (went_back_ == Back::kUnexplained) {
+      tell(fmt::format("{} has {}", http::public_part(url_),
+                       is_known ? "gone back, and its repeats are left out" : "begun anew"));
+      has_break_ = has_break_ || !is_known;
+    }
+    went_back_ = went_back_ != Back::kNo && is_known ? Back::kRepeating : Back::kNo;
+    if (went_back_ == Back::kRepeating) return true;
+    had_.push_back(seen);
+    if (had_.size() > kSegmentsRemembered) had_.pop_front();
+    return false;
+  }
+
+  Result<Bytes> download(const Resource& resource, Duration target) {
+    return http::resolve_url(base_, resource.uri)
+        .and_then([&](const std::string& url) {
+          return downloader_.get(url, resource.range, kMostSegmentBytes, kPlaylistPatience + 2 * target);
+        })
+        .map([](http::Downloader::File file) { return std::move(file.bytes); });
+  }
+
   Result<Download> fetch(const Entry& entry, Duration target) {
-    const Opener::Fetch get = [&](const Resource& resource) {
-      return http::resolve_url(base_, resource.uri)
-          .and_then([&](const std::string& url) {
-            return downloader_.get(url, resource.range, kMostSegmentBytes, kPlaylistPatience + 2 * target);
-          })
-          .map([](http::Downloader::File file) { return std::move(file.bytes); });
-    };
-    if (entry.is_discontinuous || has_break_) opener_ = {};  // A new file may have an old name.
+    const Opener::Fetch get = [&](const Resource& resource) { return download(resource, target); };
+    if (entry.is_discontinuous || has_break_ || went_back_ != Back::kNo)
+      opener_ = {};  // A new file may have an old name.
     return (owner_.site_.wishes.is_carried ? get(entry.media) : opener_.open(entry, get))
         .map([&](Bytes bytes) {
           const std::string name = entry.media.name();
@@ -196,16 +244,28 @@ class Follower::TrackFollower {
       owner_.is_outdated_ = true;
   }
 
-  void note_break(const Cursor::News& news) {
-    has_break_ = true;
-    tell(news.has_restarted ? fmt::format("{} has begun anew", http::public_part(url_))
-                            : fmt::format("{} has skipped {} numbers: segments left it before they could be "
-                                          "fetched, or its packager has begun anew",
-                                          http::public_part(url_), news.missed));
+  void note_break(const Cursor::News& news, const Playlist& playlist) {
     renew_url();
+    if (news.has_restarted) {
+      // After its end, a packager may be given the same file again.
+      if (has_ended_ && playlist.entries.front().sequence <= 1 && !playlist.has_ended) had_.clear();
+      has_ended_ = false;
+      went_back_ = Back::kUnexplained;
+      return;
+    }
+    has_break_ = true;
+    const bool is_loss = failing_since_ != kNever && went_back_ == Back::kNo;
+    if (is_loss) owner_.has_loss_ = true;
+    went_back_ = Back::kRepeating;  // It may only have been numbered anew.
+    tell(fmt::format(
+        fmt::runtime(is_loss ? "lost {1} segments of {0}, which left it before they could be fetched"
+                             : "{} has skipped {} numbers: segments left it unseen, or its "
+                               "packager has begun anew"),
+        http::public_part(url_), news.missed));
   }
 
   void note_state(std::string_view state, bool has_ended) {
+    has_ended_ = has_ended_ || has_ended;
     if (std::exchange(state_, state) == state) return;
     tell(fmt::format("{} {}", http::public_part(url_), state.empty() ? "goes on" : state));
     const std::lock_guard lock{owner_.mutex_};
@@ -229,6 +289,9 @@ class Follower::TrackFollower {
   std::string_view state_;
   int failures_ = 0;  // Of the playlist, in a row.
   bool has_break_ = false;
+  bool has_ended_ = false;  // Since it last began.
+  Back went_back_ = Back::kNo;
+  std::deque<std::pair<std::string, std::size_t>> had_;  // Each segment's name and digest.
   Instant grown_at_ = host_now();
   Instant failing_since_ = kNever;
   Instant next_complaint_ = kLongAgo;
@@ -236,9 +299,10 @@ class Follower::TrackFollower {
 
 Follower::Follower(Site site, Lineup lineup, bool takes_newest)
     : site_(std::move(site)), lineup_(std::move(lineup)), ended_(lineup_.tracks.size()) {
+  const Cursor cursor{takes_newest, newest_of_all(site_, lineup_)};
   for (std::size_t track = 0; track < lineup_.tracks.size(); ++track) {
-    threads_.emplace_back([this, track, takes_newest](const std::stop_token& stop) {
-      TrackFollower{*this, track, takes_newest, stop}.run();
+    threads_.emplace_back([this, track, cursor](const std::stop_token& stop) {
+      TrackFollower{*this, track, cursor, stop}.run();
     });
   }
 }

@@ -13,14 +13,20 @@ namespace {
 using namespace hls;
 
 constexpr Duration kRetryPeriod = 500ms;
-constexpr Duration kLongestSleep = 200ms;
+constexpr Duration kLongestSleep = 50ms;
 
 // A refusal of a media playlist shows here too, so that it comes at the start.
 tl::expected<Lineup, Trouble> probe(http::Downloader& downloader, const Site& site) {
   return fetch_lineup(downloader, site).and_then([&](Lineup lineup) {
     std::string ignored;
     return fetch_playlist(downloader, lineup.tracks.front().uri, site.wishes, ignored)
-        .map([&](const Playlist&) { return lineup; });
+        .and_then([&](const Playlist& playlist) -> tl::expected<Lineup, Trouble> {
+          if (!playlist.is_on_demand) return lineup;
+          return tl::unexpected{
+              Trouble{fmt::format("refused {}: it is video on demand (EXT-X-PLAYLIST-TYPE:VOD), and not live",
+                                  http::public_part(site.url)),
+                      true}};
+        });
   });
 }
 
@@ -40,29 +46,35 @@ std::optional<Download> await_download(Follower& follower, const Muxer& muxer, b
   return std::nullopt;
 }
 
-// A segment goes out at its own pace, unless the event ends or the origin stops.
-void write_due(Muxer& muxer, Stage::Turn& turn, const InputPlan& plan) {
+// A segment is logged at once, and goes out at its own pace, unless the event ends or the origin stops.
+// Returns whether some has yet to go out.
+bool write_settled(Muxer& muxer, Stage::Turn& turn, Stage& stage, Instant& last_due) {
   const bool is_last_call = end_is_announced(STDOUT_FILENO) || hurry_is_announced(STDOUT_FILENO);
-  if (const Bytes due = is_last_call ? muxer.flush(host_now()) : muxer.poll(host_now()); !due.empty())
-    turn.write(due);
+  for (const auto& [due, packets] : is_last_call ? muxer.flush(host_now()) : muxer.poll(host_now()))
+    turn.write(packets, last_due = std::max(last_due, due));
+  if (is_last_call && std::exchange(last_due, kLongAgo) != kLongAgo) stage.hurry();
+  const bool holds_some = !muxer.is_empty() || host_now() < last_due;
   // A transcoder has that sign for itself.
-  if (plan.renditions.empty()) announce_delay(STDOUT_FILENO, !muxer.is_empty());
+  if (stage.plan().renditions.empty()) announce_delay(STDOUT_FILENO, holds_some);
+  return holds_some;
 }
 
 // Until the master playlist has other tracks, and all that had come is out.
 Result<> publish(Follower& follower, Muxer& muxer, const std::string& who, Stage& stage) {
   std::unique_ptr<Stage::Turn> turn;
   Instant given_up_at = kLongAgo;
-  while (!follower.is_outdated() || !muxer.is_empty()) {
+  Instant last_due = kLongAgo;
+  for (bool holds_some = false; holds_some || !follower.is_outdated();) {
     auto download = await_download(follower, muxer, turn != nullptr);
+    if (follower.take_loss()) stage.note_loss();
     if (download) {
       given_up_at = host_now() + 3 * download->target + kYieldAfterSilence;
+      download->is_spare = standby_is_announced(STDOUT_FILENO);
       if (auto added = muxer.add(host_now(), std::move(*download)); !added) return added;
       if (!turn) turn = stage.claim(who, [] {});
     }
-    if (!turn) continue;
-    write_due(muxer, *turn, stage.plan());
-    if (!muxer.is_empty()) continue;
+    holds_some = turn && write_settled(muxer, *turn, stage, last_due);
+    if (!turn || holds_some) continue;
     const bool has_ended = follower.has_ended();
     if (has_ended) turn->note_goodbye();
     if (has_ended || host_now() > given_up_at) turn.reset();

@@ -10,7 +10,8 @@ constexpr int kPidsOfATrack = 32;        // Half for audio, and half for data.
 constexpr Duration kLeadOfAudio = 50ms;  // So it rides with the picture before it.
 constexpr Duration kMostSkew = 4s;       // Of a frame beyond its segment.
 constexpr Duration kUneven = 200ms;      // The tracks' segments do not end at quite the same moment.
-constexpr Duration kPatience = 10s;      // For a late track. Without it the recording is out of step.
+constexpr Duration kPatienceAtStart = 10s;
+constexpr Duration kMostAhead = 1min;
 constexpr Duration kMostHeld = 3min;
 constexpr std::uint8_t kLanguageTag = 0x0a;
 
@@ -59,8 +60,11 @@ Result<> Interleaver::add(Instant now, Download download) {
       std::ranges::min_element(frames, {}, [](const Frame& frame) { return frame.stream.kind(); });
   if (first == frames.end() || first->stream.kind() == Kind::kOther) return {};
   const Timetable::Anchor anchor = timetable_.place(now, download, first->unit.dts);
+  const auto is_silent = [&](const auto& each) { return now > each.second + longest_silence(); };
+  if (std::ranges::all_of(heard_, is_silent)) flows_since_ = now;
   heard_[download.track] = now;
-  if (frames_.empty()) flows_since_ = now;
+  target_ = download.target;
+  first_heard_ = std::min(first_heard_, now);
   Instant due = anchor.at;
   for (Frame& frame : frames) {
     // Data goes where it stood, since its timestamps may lie anywhere.
@@ -84,27 +88,27 @@ bool Interleaver::is_full() const {
 Instant Interleaver::next_wakeup() const {
   if (frames_.empty()) return kNever;
   const Instant due = frames_.begin()->first.first;
-  Instant wakeup = due;
+  Instant wakeup = due - kMostAhead;
   for (std::size_t track = 0; track < lineup_.tracks.size(); ++track) {
     const Instant end = timetable_.end_of(track).value_or(kLongAgo);
+    if (due + kUneven < end) continue;
+    wakeup = std::max(wakeup, due);
     if (due < end + kUneven) continue;
-    const Instant heard = heard_.contains(track) ? heard_.at(track) : kLongAgo;
-    wakeup = std::max(wakeup, std::max({end, heard, flows_since_}) + kPatience);
+    wakeup =
+        std::max(wakeup, heard_.contains(track) ? std::max(heard_.at(track), flows_since_) + longest_silence()
+                                                : first_heard_ + kPatienceAtStart);
   }
   return wakeup;
 }
 
-Bytes Interleaver::poll(Instant now) {
-  Bytes out;
-  for (; next_wakeup() <= now; frames_.erase(frames_.begin())) write(out, frames_.begin()->second);
+std::vector<Muxer::Paced> Interleaver::poll(Instant now) {
+  std::vector<Paced> out;
+  for (; !frames_.empty() && next_wakeup() <= now; frames_.erase(frames_.begin()))
+    write(out.emplace_back(Paced{frames_.begin()->first.first}).packets, frames_.begin()->second);
   return out;
 }
 
-Bytes Interleaver::flush(Instant /*now*/) {
-  Bytes out;
-  for (const auto& [due, frame] : std::exchange(frames_, {})) write(out, frame);
-  return out;
-}
+std::vector<Muxer::Paced> Interleaver::flush(Instant /*now*/) { return poll(kNever); }
 
 std::vector<Interleaver::Frame> Interleaver::read(const Download& download) {
   StreamReader& reader = readers_[download.track];

@@ -1,6 +1,5 @@
 #include "origin/ingest/hls/programs.h"
 
-#include "media/rung_label.h"
 #include "media/table_writer.h"
 
 namespace mixcast::ingest::hls {
@@ -10,11 +9,11 @@ constexpr int kFirstPmtPid = 0x1000;
 
 }  // namespace
 
-Programs::Programs(const Lineup& lineup) {
+Programs::Programs(const Lineup& lineup, Rungs rungs) {
   for (const Track& track : lineup.tracks) {
     if (track.is_variant()) numbers_.push_back(track.program);
   }
-  if (numbers_.size() > 1) label_ = rung_label(lineup.rung_names());
+  label_ = rung_label(lineup.rung_names(), rungs);
 }
 
 void Programs::set_video_type(int type) { has_changed_ |= std::exchange(video_type_, type) != type; }

@@ -2,6 +2,7 @@
 
 #include "media/pes_writer.h"
 #include "media/program.h"
+#include "media/rung_label.h"
 #include "origin/ingest/hls/lineup.h"
 
 namespace mixcast::ingest::hls {
@@ -10,7 +11,7 @@ namespace mixcast::ingest::hls {
 // streams. The tables name the rungs, and so fix their order.
 class Programs {
  public:
-  explicit Programs(const Lineup& lineup);
+  explicit Programs(const Lineup& lineup, Rungs rungs = Rungs::kReceived);
 
   [[nodiscard]] static int video_pid(std::size_t variant) { return 0x100 + static_cast<int>(variant); }
   // All variants are taken to have the same codec.

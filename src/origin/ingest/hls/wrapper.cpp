@@ -2,23 +2,26 @@
 
 #include <sodium.h>
 
+#include "media/cargo.h"
 #include "origin/ingest/hls/blank_video.h"
 
 namespace mixcast::ingest::hls {
 namespace {
 
+using namespace cargo;
+
 constexpr int kFramesPerKeyframe = 12;  // A viewer starts, changes rung and recovers only there.
 constexpr double kPace = 1.1;           // Times real time.
 constexpr double kHurriedPace = 1.5;    // While another segment waits.
 constexpr Duration kShortestSpread = 200ms;
+// A failover joins two servers' pictures by their time. A standby that is behind then repeats some cargo,
+// and one that is ahead would leave some out.
+constexpr Duration kLagOfSpares = 1s;
 constexpr std::size_t kMostNoticesRepeated = 3;
 constexpr std::size_t kMostWaiting = 32;
 constexpr std::size_t kAddressesKept = 8;
 constexpr std::size_t kLongestName = 1000;
-constexpr std::size_t kIdBytes = 8;
 constexpr std::uint8_t kEveryRung = 0xff;
-
-enum Record : std::uint8_t { kRung = 1, kNotice = 2, kPart = 3 };
 
 void append(Bytes& out, ByteView bytes) { out.insert(out.end(), bytes.begin(), bytes.end()); }
 
@@ -35,12 +38,12 @@ Bytes record_of(Record kind, std::size_t size, const auto& fill) {
 
 Wrapper::Wrapper(Instant now, EventTime clock, Lineup lineup)
     : lineup_(std::move(lineup)),
-      programs_(lineup_),
+      programs_(lineup_, Rungs::kCarried),
       queues_(lineup_.tracks.size()),
       zero_(now - clock.time_since_epoch()),
       frame_((now - zero_) / kFramePeriod) {}
 
-Result<> Wrapper::add(Instant /*now*/, Download download) {
+Result<> Wrapper::add(Instant now, Download download) {
   Queue& own = queues_[download.track];
   for (const Queue& queue : queues_) {
     if (&queue != &own && std::ranges::count(queue.addresses, download.address) > 0)
@@ -51,7 +54,8 @@ Result<> Wrapper::add(Instant /*now*/, Download download) {
   own.addresses.push_back(download.address);
   if (own.addresses.size() > kAddressesKept) own.addresses.pop_front();
   if (download.bytes.empty()) return {};
-  Parcel& parcel = own.waiting.emplace_back(Parcel{std::move(download)});
+  const Instant due = download.is_spare ? now + kLagOfSpares : now;
+  Parcel& parcel = own.waiting.emplace_back(Parcel{std::move(download), due});
   crypto_hash_sha256(parcel.sha256.data(), parcel.download.bytes.data(), parcel.download.bytes.size());
   return {};
 }
@@ -65,7 +69,7 @@ bool Wrapper::has_cargo() const {
   return !std::ranges::all_of(queues_, [](const Queue& queue) { return queue.waiting.empty(); });
 }
 
-Bytes Wrapper::poll(Instant now) {
+std::vector<Muxer::Paced> Wrapper::poll(Instant now) {
   if (now < next_wakeup()) return {};
   // Frames that a pause has cost are left out, and their cargo goes later.
   const bool has_paused = now - next_wakeup() > kFramesPerKeyframe * kFramePeriod;
@@ -76,16 +80,16 @@ Bytes Wrapper::poll(Instant now) {
   const bool is_keyframe = since_keyframe_ == 0;
 
   had_cargo_ = has_cargo();
-  Bytes shared = take_notices(is_keyframe);
+  Bytes shared = take_notices(now, is_keyframe);
   for (std::size_t track = 0; track < queues_.size(); ++track) {
-    if (!lineup_.tracks[track].is_variant()) append(shared, take_parts(queues_[track]));
+    if (!lineup_.tracks[track].is_variant()) append(shared, take_parts(now, queues_[track]));
   }
   const std::int64_t stamp = frame_ * (kTsTicksPerSecond * kFramePeriod / 1s) % (std::int64_t{1} << 33);
   Bytes out;
   for (std::size_t track = 0; track < queues_.size() && lineup_.tracks[track].is_variant(); ++track) {
     Bytes cargo = record_of(kRung, 1, [&](Writer& writer) { writer.u8(track); });
     append(cargo, shared);
-    append(cargo, take_parts(queues_[track]));
+    append(cargo, take_parts(now, queues_[track]));
     const Bytes picture = blank_picture(lineup_.tracks[track].height, *since_keyframe_, cargo);
     programs_.add_pes(out, Programs::video_pid(track),
                       {.stream = PesPacket::kVideoStream,
@@ -94,7 +98,7 @@ Bytes Wrapper::poll(Instant now) {
                        .pcr = stamp,
                        .aligned = true});
   }
-  return out;
+  return {{.packets = std::move(out)}};
 }
 
 Bytes Wrapper::notice_of(const Parcel& parcel) const {
@@ -109,11 +113,12 @@ Bytes Wrapper::notice_of(const Parcel& parcel) const {
   });
 }
 
-Bytes Wrapper::take_notices(bool repeats) {
+Bytes Wrapper::take_notices(Instant now, bool repeats) {
   Bytes notices;
   for (Queue& queue : queues_) {
     if (repeats) append(notices, queue.last_notice);
     for (std::size_t place = 1; Parcel & parcel : queue.waiting) {
+      if (now < parcel.due) break;
       if (!std::exchange(parcel.is_announced, true) || (repeats && place < kMostNoticesRepeated))
         append(notices, notice_of(parcel));
       ++place;
@@ -122,11 +127,12 @@ Bytes Wrapper::take_notices(bool repeats) {
   return notices;
 }
 
-Bytes Wrapper::take_parts(Queue& queue) {
-  if (queue.waiting.empty()) return {};
+Bytes Wrapper::take_parts(Instant now, Queue& queue) {
+  if (queue.waiting.empty() || now < queue.waiting.front().due) return {};
   Parcel& parcel = queue.waiting.front();
   const ByteView all = parcel.download.bytes;
-  const double share = (queue.waiting.size() > 1 ? kHurriedPace : kPace) * to_seconds(kFramePeriod) /
+  const bool hurries = queue.waiting.size() > 1 && now >= queue.waiting[1].due;
+  const double share = (hurries ? kHurriedPace : kPace) * to_seconds(kFramePeriod) /
                        to_seconds(std::max(parcel.download.duration, kShortestSpread));
   const ByteView part = all.subspan(
       parcel.sent, std::min(all.size() - parcel.sent,

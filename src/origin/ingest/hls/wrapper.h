@@ -19,7 +19,7 @@ class Wrapper final : public Muxer {
   Wrapper(Instant now, EventTime clock, Lineup lineup);
 
   Result<> add(Instant now, Download download) override;
-  [[nodiscard]] Bytes poll(Instant now) override;
+  [[nodiscard]] std::vector<Paced> poll(Instant now) override;
   [[nodiscard]] Instant next_wakeup() const override { return zero_ + (frame_ + 1) * kFramePeriod; }
   [[nodiscard]] bool is_empty() const override { return !had_cargo_ && !has_cargo(); }
   [[nodiscard]] bool is_full() const override;
@@ -27,6 +27,7 @@ class Wrapper final : public Muxer {
  private:
   struct Parcel {
     Download download;
+    Instant due;
     std::array<std::uint8_t, 32> sha256{};
     std::size_t sent = 0;
     bool is_announced = false;
@@ -39,8 +40,8 @@ class Wrapper final : public Muxer {
 
   [[nodiscard]] bool has_cargo() const;
   [[nodiscard]] Bytes notice_of(const Parcel& parcel) const;
-  [[nodiscard]] Bytes take_notices(bool repeats);
-  [[nodiscard]] Bytes take_parts(Queue& queue);
+  [[nodiscard]] Bytes take_notices(Instant now, bool repeats);
+  [[nodiscard]] Bytes take_parts(Instant now, Queue& queue);
 
   Lineup lineup_;
   Programs programs_;

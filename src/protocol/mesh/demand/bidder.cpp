@@ -60,6 +60,7 @@ void Bidder::set_bids(const Situation& situation) {
     // turns.
     if (situation.admission == Admission::State::kTrying && giving > 0)
       bid = std::max<double>(bid, tuning::kPlayingBid);
+    if (situation.bids_as_leaf) bid = std::min<double>(bid, tuning::kRelayBid - 1);
     // One that is leaving makes way, so that its receivers can take its place before it goes.
     bids_[lane] = policy_.retired() ? 0 : static_cast<wire::Bid>(std::min<double>(bid, wire::kHighestBid));
   }

@@ -31,6 +31,9 @@ constexpr int kMostBlocking = 4;        // Wants.
 // In percent of the slack.
 constexpr int kLeafsPatience = 30;
 constexpr int kRelaysPatience = 18;
+// Patience ends this long before a segment is played: two tries, and then the time that a page's stream
+// needs.
+constexpr Duration kTimeToMend = 2 * tuning::kTwoTries + tuning::kLiveAge;
 
 // An order that is this late is placed elsewhere, and its neighbor is not asked again for a while.
 constexpr Duration kOrderMargin = 50ms;
@@ -208,7 +211,8 @@ bool Fetcher::plan(Instant now, const Situation& situation) {
     // A supplier drops a push that has waited longer, whatever pace it claims.
     const Duration queue = std::min(supplier.packet_time * supplier.queued, tuning::kLiveAge);
     order(now, *neighbors[share.supplier], shortfalls[share.need], share.units,
-          option->wait - penalties[share.supplier] + queue);
+          option->wait - penalties[share.supplier] -
+              neighbors_.lan().toll(neighbors[share.supplier]->is_mate) + queue);
   }
   return true;
 }
@@ -291,8 +295,17 @@ int Fetcher::packets_in(Duration span) const {
 Duration Fetcher::patience(Instant clock, const Want& want, wire::Lane lane,
                            const Situation& situation) const {
   const bool is_live = situation.playing && want.id >= situation.live_edge && lanes_share(clock) > 0;
-  if (!is_live || clock - want.born > situation.playout - tuning::kLiveAge) return 0ms;
-  return neighbors_.slack() * (lanes_.receivers(lane) > 0 ? kRelaysPatience : kLeafsPatience) / 100;
+  if (!is_live) return 0ms;
+  const Placed* placed = lanes_[lane].covering(want.id);
+  const Neighbor* parent = placed != nullptr ? neighbors_.find(placed->supplier) : nullptr;
+  // What an edge's lane still owes waits in its queue, and a repair would only lengthen that.
+  const bool is_lent = parent != nullptr && neighbors_.is_edge(parent->peer);
+  if (clock - want.born > situation.playout - (is_lent ? tuning::kLiveAge : kTimeToMend)) return 0ms;
+  if (lanes_.receivers(lane) == 0) return neighbors_.slack() * kLeafsPatience / 100;
+  // A parent that still speaks is mending the lane itself. If it is quiet, we are the first below the break.
+  const bool is_first =
+      parent != nullptr && parent->path.liveness().suspect(neighbors_.clock().now(), Cadence::kKeepalive);
+  return is_first ? 0ms : neighbors_.slack() * kRelaysPatience / 100;
 }
 
 bool Fetcher::counts_on(Instant clock, const Want& want, wire::Lane lane, Duration patience) {
@@ -325,7 +338,8 @@ Fetcher::Shortfall Fetcher::shortfall(Instant clock, Want& want, const Situation
       .want = &want,
       .packets = deficit - want.on_order(clock),
       .blocking = blocking,
-      .slack = slack_of(clock - want.born, want.id >= situation.live_edge, situation, neighbors_.live_age())};
+      .slack = slack_of(clock - want.born, want.id >= situation.live_edge, situation, neighbors_.live_age()),
+      .stalls_at = picture_waits(situation) ? want.born + situation.playout : kNever};
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     const int owed = segment != nullptr ? segment->owed(lane) : deficit;
     if (owed == 0) continue;
@@ -351,13 +365,17 @@ std::optional<Duration> Fetcher::wait_for(Instant now, const Neighbor& neighbor,
       !neighbors_.seats().available(now, neighbor.id, shortfall.seat_use())) {
     return std::nullopt;
   }
+  if (!neighbors_.lan().may_repair_from(neighbor, now - want.born, neighbor.holdings.has(want.id)))
+    return std::nullopt;
   const auto more = neighbor.holdings.has(want.id) ? 0ms : guess_wait(now, neighbor, shortfall);
   if (!more) return std::nullopt;
   const bool hub = store_.headroom().steps > 0 && neighbor.offer.room == 0 &&
                    store_.stream_rate().bytes_in(neighbor.offer.packet_time * kHubStreams) < kPacketBytes;
+  const bool can_wait =
+      shortfall.slack && (*shortfall.slack > 2 * kEdgeToll || now - want.born < neighbors_.slack());
   return neighbor.path.round_trip() + neighbor.offer.packet_time + neighbor.path.penalty() + *more +
-         (busy ? kBusy : 0ms) + (hub ? kHubQueue : 0ms) +
-         (neighbors_.is_edge(neighbor.peer) && shortfall.slack > 2 * kEdgeToll ? kEdgeToll : 0ms);
+         (busy ? kBusy : 0ms) + (hub ? kHubQueue : 0ms) + neighbors_.lan().toll(neighbor.is_mate) +
+         (neighbors_.is_edge(neighbor.peer) && can_wait ? kEdgeToll : 0ms);
 }
 
 // For a neighbor whose last advert is older than the segment: how much longer it will take than one that has
@@ -428,7 +446,15 @@ void Fetcher::order(Instant now, const Neighbor& supplier, const Shortfall& shor
   MIXCAST_TRACE("repair.ordered", {"segment", want.id}, {"peer", supplier.peer}, {"count", count},
                 {"age_ms", now - want.born}, {"lanes", shortfall.late_lanes}, {"wait_ms", wait});
 
-  const Instant expires = now + wait + kOrderMargin + timer_.margin();
+  // However long it may take, it is placed elsewhere too while that can still save the picture.
+  const Instant last_try = shortfall.stalls_at - tuning::kLastTry;
+  const Instant answered = now + supplier.path.round_trip() + kOrderMargin + timer_.margin();
+  Instant expires = now + wait + kOrderMargin + timer_.margin();
+  if (now < last_try) expires = std::min(expires, std::max(last_try, answered));
+  // No lane is late, so a packet was dependent, and those near us may have had the same one. Two are asked.
+  if (!want.repaired && shortfall.late_lanes == 0 && count == 1 && store_.headroom().hedging &&
+      shortfall.stalls_at < now + tuning::kTwoTries)
+    expires = now;
   const auto earlier = std::ranges::find_if(want.orders, open);
   Order& order =
       earlier != want.orders.end() ? *earlier : want.orders.emplace_back(Order{supplier.id, 0, now});

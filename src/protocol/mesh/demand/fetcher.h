@@ -63,6 +63,7 @@ class Fetcher {
     bool mixes = false;             // Rows of a segment that the sender has not verified will do.
     bool blocking = false;          // The picture waits for it, or soon will.
     std::optional<Duration> slack;  // Until it is due. None for a joiner's backlog.
+    Instant stalls_at = kNever;     // The picture, if it is still missing then.
 
     [[nodiscard]] SeatUse seat_use() const;
   };

@@ -12,7 +12,11 @@ using State = Subscription::State;
 // below it.
 constexpr Duration kSwitchMargin = 42ms;
 constexpr Duration kRelayMargin = 10ms;
-constexpr int kCalmPercent = 10;         // Of the slack, which a move must gain too.
+constexpr int kCalmPercent = 10;  // Of the slack, which a move must gain too.
+constexpr int kTollPercent = 25;
+constexpr int kGapPercent = 25;  // For which the stream may stand before lanes are no longer offered.
+// A page's HTTP stream has the picture meanwhile, so a joiner chooses as calmly as it will later.
+constexpr Duration kBesideStream = 1500ms;
 constexpr Duration kMovePeriod = 800ms;  // The mean time between moves for the better, over all lanes.
 constexpr Duration kCrowdedPenalty = 50ms;
 constexpr Duration kStrandedWait = 300ms;  // For a break further up the lane to be mended.
@@ -33,13 +37,22 @@ int lanes_in_window(const Neighbor& supplier, const Store& store) {
 }
 
 // A server's bytes cost money, so the edge counts as this much later than it is. It is less for a viewer that
-// passes the lane on, since its delay is that of many.
-Duration edge_toll(int receivers) { return std::max<Duration>(450ms - receivers * 25ms, 60ms); }
+// passes the lane on, since its delay is that of many. With slack, a viewer's offer bears the price of a move
+// and of a seat, and the edge must still be the dearer.
+Duration edge_toll(int receivers, Duration slack) {
+  return std::max<Duration>(450ms - receivers * 25ms, 60ms) + slack * kTollPercent / 100;
+}
 
 // Whether a lane that flows must move all the same: it is too late to be passed on, or it is only lent.
 bool must_move(Instant now, const Subscription& lane, const Neighborhood& neighbors) {
   const Neighbor* supplier = neighbors.find(lane.current()->supplier);
   return lane.age(now) >= tuning::kLiveAge || supplier == nullptr || neighbors.is_edge(supplier->peer);
+}
+
+[[maybe_unused]] std::string_view cause_of_move(const Subscription& lane) {
+  if (!lane.current()) return "none";
+  if (lane.state() != State::kFlowing) return lane.state() == State::kSilent ? "silent" : "cut_off";
+  return name_of(lane.current()->standing.value_or(Standing::kGranted));
 }
 
 }  // namespace
@@ -84,6 +97,8 @@ void Lanes::tick(Instant now, const Situation& situation) {
   wanted_ = situation.lanes;
   most_suppliers_ = situation.most_suppliers;
   broken_lane_ = situation.broken_lane;
+  slack_ = std::max(neighbors_.slack(),
+                    situation.shares_line && neighbors_.in_shard() ? kBesideStream : Duration{});
   waiting_ = situation.admission == Admission::State::kWaiting;
   newcomer_ = situation.admission == Admission::State::kWatching && !situation.playing &&
               !situation.captive && situation.overdue() < 0ms;
@@ -91,6 +106,10 @@ void Lanes::tick(Instant now, const Situation& situation) {
     if (!wants(lane)) lanes_[lane].cancel(now, neighbors_);
     if (!urgent(now, lane) || situation.admission != Admission::State::kWatching) content_[lane] = now;
     lanes_[lane].tick(now, neighbors_, store_);
+    const auto& current = lanes_[lane].current();
+    neighbors_.lan().note_supplier(
+        now, lane, current && !urgent(now, lane) ? neighbors_.find(current->supplier) : nullptr,
+        bidder_.receivers(lane) > 0);
     recall_from_future(now, lane);
     keep_sealing(now, lane, situation.wary || exchange_.supplier().wanted_sealed(lane));
     exchange_.set_feed(lane, feed(now, lane, situation));
@@ -116,12 +135,18 @@ bool Lanes::plan(Instant now, const Situation& situation) {
   snapshot.weights.clear();
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane)
     snapshot.weights.push_back(1 + std::max(bid(lane) - tuning::kPlayingBid, 0) / 30);
+  bool has_taken_seat = false;
   for (const schedule::Share& share : schedule::plan_lanes(snapshot, exchange_.solver())) {
     const auto& current = lanes_[share.need].current();
     const Neighbor& supplier = *neighbors[share.supplier];
     // The solver knows nothing of the limit on suppliers.
     if (most_suppliers_ < wire::kLanes && !has_seat_for(now, supplier, share.need, true)) continue;
-    if (!current || current->supplier != supplier.id) order(now, supplier, share.need, situation);
+    if (current && current->supplier == supplier.id) continue;
+    // Nor that a seat is paid for once. So a leaf takes one new parent at a time, which the next plan
+    // prefers.
+    const bool takes_seat = disturbance(supplier, share.need) > 0ms && !is_parent(supplier) &&
+                            lanes_in_window(supplier, store_) > 1;
+    if (!takes_seat || !std::exchange(has_taken_seat, true)) order(now, supplier, share.need, situation);
   }
   return true;
 }
@@ -154,7 +179,7 @@ bool Lanes::falls_back_on(Instant now, PeerId peer) const {
 }
 
 Duration Lanes::margin(wire::Lane lane) const {
-  const Duration calm = neighbors_.slack() * kCalmPercent / 100;
+  const Duration calm = slack_ * kCalmPercent / 100;
   return lane == home() && bidder_.receivers(lane) >= 4 ? kRelayMargin + calm / 3 : kSwitchMargin + calm;
 }
 
@@ -163,14 +188,16 @@ Duration Lanes::cost(Instant now, wire::Lane lane) const {
   const Neighbor* supplier = current ? neighbors_.find(current->supplier) : nullptr;
   if (supplier == nullptr || urgent(now, lane)) return kMaxDelay;
   const Duration offered = supplier->offer.lanes[lane].age.value_or(0ms) + supplier->path.one_way();
-  const Duration age = std::max(lanes_[lane].age(now), offered) + wait_for_window(*supplier, lane);
-  if (neighbors_.is_backup_edge(supplier->peer)) return age + 2 * edge_toll(0);
+  const Duration age = std::max(lanes_[lane].age(now), offered) + wait_for_window(*supplier, lane) +
+                       neighbors_.lan().toll(supplier->is_mate);
+  if (neighbors_.is_backup_edge(supplier->peer)) return age + 2 * edge_toll(0, slack_);
   if (current->standing != Standing::kCrowded) return age;
-  return age + (neighbors_.is_edge(supplier->peer) ? edge_toll(bidder_.receivers(lane)) : kCrowdedPenalty);
+  return age +
+         (neighbors_.is_edge(supplier->peer) ? edge_toll(bidder_.receivers(lane), slack_) : kCrowdedPenalty);
 }
 
 Duration Lanes::sharing_penalty(const Neighbor& neighbor) const {
-  if (neighbors_.slack() > 0ms) return tuning::kSharingPenalty / 2;  // See lanes_in_window().
+  if (slack_ > 0ms) return tuning::kSharingPenalty / 2;  // See lanes_in_window().
   return neighbor.sharing_penalty(store_.stream_rate() * (1.0 / wire::kLanes));
 }
 
@@ -179,6 +206,10 @@ Duration Lanes::wait_for_window(const Neighbor& supplier, wire::Lane lane) const
   const auto from_it = [&](const Subscription& other) { return other.uses(supplier.id); };
   const bool shared = supplier.windowed && std::any_of(lanes_.begin(), lanes_.begin() + lane, from_it);
   return shared ? sharing_penalty(supplier) : 0ms;
+}
+
+bool Lanes::is_parent(const Neighbor& neighbor) const {
+  return std::ranges::any_of(lanes_, [&](const Subscription& lane) { return lane.uses(neighbor.id); });
 }
 
 // A viewer that waits takes a lane only to pass it on to more than one.
@@ -198,7 +229,8 @@ bool Lanes::movable(Instant now, wire::Lane lane) const {
   if (urgent(now, lane)) return true;
   // When a lane breaks, one host below the break finds a new supplier, and mends it for all below itself. If
   // they all moved too, they would tear the tree apart, and take the places that it needs.
-  if (mine.state() != State::kFlowing || mine.paused(now) || !store_.flowing(now) || neighbors_.full())
+  if (mine.state() != State::kFlowing || mine.paused(now) || !store_.flowing(now) ||
+      (neighbors_.full() && !neighbors_.lan().is_crowded()))
     return false;
   // A move costs statuses and repairs. Where those eat the upload, each makes other lanes late, which move
   // too.
@@ -227,7 +259,7 @@ Lanes::Needs Lanes::needs(Instant now) const {
 std::optional<Duration> Lanes::offered_age(Instant now, const Neighbor& neighbor, wire::Lane lane,
                                            bool pressed) const {
   const auto& offer = neighbor.offer.lanes[lane];
-  if (!offer.age) return std::nullopt;
+  if (!offer.age || !neighbors_.lan().may_order(neighbor, lane, now - content_[lane])) return std::nullopt;
   // A backup that lends no more still takes a relay's order.
   if (is_orphan(now, lane))
     return neighbors_.is_edge(neighbor.peer) ? std::optional{*offer.age + neighbor.path.one_way()}
@@ -235,7 +267,7 @@ std::optional<Duration> Lanes::offered_age(Instant now, const Neighbor& neighbor
   // The edge is always there, and is the last choice, unless it would make us a root.
   if (neighbors_.is_edge(neighbor.peer) && neighbor.offer.urgent_room > 0) {
     const bool root = lane == home() && bid(lane) >= tuning::kRelayBid && offer.affordable(bid(lane));
-    return *offer.age + neighbor.path.one_way() + (root ? 0ms : edge_toll(bidder_.receivers(lane)));
+    return *offer.age + neighbor.path.one_way() + (root ? 0ms : edge_toll(bidder_.receivers(lane), slack_));
   }
   // It has kept a place for us, which it offers to nobody.
   if (lanes_[lane].falling_back(now) && lanes_[lane].fallback(now) == neighbor.peer) return 0ms;
@@ -256,7 +288,11 @@ std::optional<Duration> Lanes::offered_age(Instant now, const Neighbor& neighbor
 Duration Lanes::disturbance(const Neighbor& neighbor, wire::Lane lane) const {
   if (bid(lane) >= tuning::kRelayBid || neighbors_.is_edge(neighbor.peer)) return 0ms;
   const bool displaces = neighbor.offer.lanes[lane].price > 0 && neighbor.offer.urgent_room == 0;
-  return neighbors_.slack() * kCalmPercent / 100 * (int{neighbor.ordered_lanes == 0} + int{displaces});
+  const Duration price = slack_ * kCalmPercent / 100;
+  // A seat that brings fewer lanes than it could leaves the others to a further seat.
+  const int most = std::min(lanes_in_window(neighbor, store_), wire::kLanes / 2);
+  const Duration seat = price + price / std::clamp<int>(neighbor.offer.room, 1, most) - price / most;
+  return (displaces ? price : 0ms) + (is_parent(neighbor) ? 0ms : seat);
 }
 
 // Those that this neighbor supplies, and that cannot move now.
@@ -297,7 +333,8 @@ bool Lanes::add_options(Instant now, const Neighbor& neighbor, const Needs& need
     if (const auto& current = lanes_[lane].current(); current && current->supplier == neighbor.id) {
       snapshot.options.push_back({lane, index, to_beat + sharing});
       ++room;
-    } else if (const auto age = alive ? offered_age(now, neighbor, lane, pressed) : std::nullopt) {
+    } else if (auto age = alive ? offered_age(now, neighbor, lane, pressed) : std::nullopt) {
+      *age += neighbors_.lan().toll(neighbor, lane);
       if (*age + margin(lane) >= to_beat + tuning::kSharingPenalty) continue;
       if (!has_seat_for(now, neighbor, lane, pressed)) continue;
       const Duration cost = *age + margin(lane) + sharing + disturbance(neighbor, lane);
@@ -311,7 +348,7 @@ bool Lanes::add_options(Instant now, const Neighbor& neighbor, const Needs& need
   // Its offer knows nothing of the orders that are still on their way.
   const auto unanswered = [&](const Subscription& lane) { return lane.awaits(neighbor.id); };
   added_room -= static_cast<int>(std::ranges::count_if(lanes_, unanswered));
-  if (neighbors_.slack() > 0ms)
+  if (slack_ > 0ms)
     added_room =
         std::min(added_room, lanes_in_window(neighbor, store_) - fixed_lanes(neighbor, needs) - room);
   room += std::max(added_room, 0);
@@ -325,8 +362,11 @@ Feed Lanes::feed(Instant now, wire::Lane lane, const Situation& situation) const
   if (!current || lanes_[lane].state() == State::kCutOff || lanes_[lane].paused(now) ||
       lanes_[lane].age(now) >= neighbors_.live_age())
     return feed;
+  // A keyframe that waits for windows makes a gap too. If that withdrew the offer, it would do so for all
+  // below, just when they look for lanes and repairs.
+  const bool flows = store_.flowing(now - neighbors_.slack() * kGapPercent / 100);
   // A standby takes orders while it mends the break, so that all is in place when the packets come.
-  if (situation.duty == lane || (lanes_[lane].state() == State::kFlowing && store_.flowing(now)))
+  if (situation.duty == lane || (lanes_[lane].state() == State::kFlowing && flows))
     feed.age = lanes_[lane].age(now);
   return feed;
 }
@@ -342,7 +382,8 @@ void Lanes::order(Instant now, const Neighbor& supplier, wire::Lane lane, const 
   const Duration promised = *supplier.offer.lanes[lane].age + supplier.path.one_way();
   MIXCAST_TRACE("lane.ordered", {"lane", lane}, {"peer", supplier.peer}, {"urgent", order.urgent},
                 {"bid", order.bid}, {"from", order.from}, {"promised_ms", promised},
-                {"age_ms", lanes_[lane].age(now)});
+                {"age_ms", lanes_[lane].age(now)}, {"rung", neighbors_.rung()},
+                {"edge", neighbors_.is_edge(supplier.peer)}, {"cause", cause_of_move(lanes_[lane])});
   if (!urgent(now, lane)) moved_until_ = std::max(moved_until_, now) + kMovePeriod;
   lanes_[lane].place(now, supplier, order, promised, neighbors_);
 }

@@ -52,6 +52,7 @@ class Lanes {
 
   [[nodiscard]] Duration sharing_penalty(const Neighbor& neighbor) const;
   [[nodiscard]] Duration wait_for_window(const Neighbor& supplier, wire::Lane lane) const;
+  [[nodiscard]] bool is_parent(const Neighbor& neighbor) const;
   [[nodiscard]] bool wants(wire::Lane lane) const;
   [[nodiscard]] bool is_orphan(Instant now, wire::Lane lane) const;
   [[nodiscard]] bool movable(Instant now, wire::Lane lane) const;
@@ -82,6 +83,7 @@ class Lanes {
   wire::LaneSet wanted_ = kAllLanes;
   int most_suppliers_ = wire::kLanes;
   SeatUse broken_lane_ = SeatUse::kBrokenLane;
+  Duration slack_{};  // What the viewer has, or will have once its page has handed over.
   bool waiting_ = false;
   bool newcomer_ = false;
 

@@ -10,7 +10,8 @@ constexpr int kDials = 2;  // In one search.
 constexpr int kUrgentDials = 3;
 constexpr int kEagerSearches = 5;  // A joiner has taken the first suppliers that it met.
 constexpr Duration kEagerSearchPeriod = 300ms;
-constexpr Duration kClimbPeriod = 2000ms;  // For a strong relay that is far from the top.
+constexpr Duration kHostSearchPeriod = 600ms;  // For a captive viewer that hangs on the edge.
+constexpr Duration kClimbPeriod = 2000ms;      // For a strong relay that is far from the top.
 constexpr Duration kHushRest = 1500ms;
 constexpr Duration kUrgentSearchPeriod = 160ms;
 constexpr wire::Bid kStrongBid = 100;
@@ -25,6 +26,9 @@ constexpr Duration kEdgeSilence = tuning::kIdleStatusPeriod + 200ms;
 constexpr Duration kShortLoan = 1s;
 constexpr Duration kBackupMemory = 15s;
 constexpr Duration kDoubtful = 300ms;
+// A connection costs as much to open as to keep for half a minute. With fewer, a busy host would keep none
+// that is idle, and those whom it let go would call others.
+constexpr int kConnections = kViewerSeats + 5;
 // Those who count on a standby are idle links to it.
 constexpr int kStandbyNeighbors = kViewerSeats + 9;
 
@@ -47,16 +51,32 @@ Scout::Scout(Neighborhood& neighbors, const Store& store, const Exchange& exchan
       random_(random) {}
 
 void Scout::handle_candidates(Instant now, const Candidates& candidates) {
+  const Lan& lan = neighbors_.lan();
+  if (candidates.in_lan) {
+    if (lan.wants_mates() || neighbors_.size() < kEnoughNeighbors)
+      neighbors_.dial(now, candidates.contacts.front());
+    return;
+  }
   // In a tiny audience it has few neighbors, and yet has reached all.
   const auto reached = [&](const Contact& contact) { return neighbors_.find(contact.id) != nullptr; };
   fruitless_batches_ = std::ranges::all_of(candidates.contacts, reached) ? 0 : fruitless_batches_ + 1;
-  dial_edge(now, trackers_.edge());
+  if (needs_edge()) dial_edge(now, trackers_.edge());
   int wanted = std::max(kEnoughNeighbors - neighbors_.size(), lanes_.any_urgent(now) ? 4 : 0);
   for (const Contact& contact : candidates.contacts) {
-    if (!reached(contact) && !neighbors_.is_edge(contact.id) && wanted-- > 0) neighbors_.dial(now, contact);
+    // A call to our own address may fail, so it comes on top of the others.
+    const bool is_wanted =
+        lan.may_be_mate(contact.address)
+            ? lan.wants_mates() || wanted > 0
+            : lan.wants_outsider() && !reached(contact) && !neighbors_.is_edge(contact.id) && wanted-- > 0;
+    if (is_wanted && !reached(contact) && !neighbors_.is_edge(contact.id)) neighbors_.dial(now, contact);
     // A host is dialed at one address at a time, so redialing the one that it has left would keep us from it.
     for (Contact& old : old_friends_) old = old.id == contact.id ? contact : old;
   }
+}
+
+bool Scout::needs_edge() const {
+  const Lan& lan = neighbors_.lan();
+  return lan.wants_edge() || (trackers_.edge() && lan.may_be_mate(trackers_.edge()->address));
 }
 
 // The channel to the shard's tracker leads to its relay too.
@@ -104,8 +124,11 @@ void Scout::handle_lead(Instant now, const Neighbor& from, const wire::Lead& lea
   if (dials_left_ == 0 || neighbors_.is_edge(lead.contact.id) || neighbors_.find(lead.contact.id) != nullptr)
     return;
   if (std::ranges::count(tried_, lead.contact.id) > 0 && !lanes_.urgent(now, lead.lane)) return;
+  const Lan& lan = neighbors_.lan();
+  const bool is_inside = lan.may_be_mate(lead.contact.address);
+  if (!is_inside && !lan.wants_outsider()) return;
   // Distances on the internet come in clusters, so the longer leg is a fair guess at the direct way.
-  const Duration age = lead.age + std::max(lead.round_trip, from.path.round_trip()) / 2;
+  const Duration age = lead.age + std::max(lead.round_trip, from.path.round_trip()) / 2 + lan.toll(is_inside);
   const bool better = age + lanes_.margin(lead.lane) < lanes_.cost(now, lead.lane);
   if (!better && neighbors_.size() >= tuning::kFewestNeighbors) return;
   if (!neighbors_.pay_for_dial(from, lead.contact)) return;
@@ -119,6 +142,9 @@ void Scout::handle_lead(Instant now, const Neighbor& from, const wire::Lead& lea
 void Scout::tick(Instant now, const Situation& situation) {
   for (const Contact& contact : neighbors_.take_lost()) remember(old_friends_, contact);
   if (neighbors_.size() >= kHandful) fruitless_batches_ = 0;
+  // In a shard, a viewer has the time to wait, and its edge to turn to.
+  if (!neighbors_.in_shard())
+    neighbors_.roll_call().tick(now, now - neighbors_.clock().held_back(), neighbors_.all());
   call_for_help(now);
   keep_backup_edge(now);
 
@@ -137,7 +163,8 @@ Duration Scout::rest() const {
 
 Duration Scout::search_period(Instant now, const Situation& situation) const {
   if (lanes_.any_urgent(now)) return kUrgentSearchPeriod;
-  if (edge() != nullptr && edge()->ordered_lanes != 0 && !situation.captive) return kEagerSearchPeriod;
+  if (edge() != nullptr && edge()->ordered_lanes != 0)
+    return situation.captive ? kHostSearchPeriod : kEagerSearchPeriod;
   if (searches_ < kEagerSearches || situation.overdue() > 0ms) return kEagerSearchPeriod;
   const auto& home = lanes_[lanes_.home()].current();
   const bool climbing = lanes_.bid(lanes_.home()) >= kStrongBid && home && home->path.size() >= 2;
@@ -189,14 +216,14 @@ void Scout::call_for_help(Instant now) {
 
   if (!urgent) content_ = now;
   const bool deprived = now - content_ > 300ms;
-  const bool few = neighbors_.size() < tuning::kFewestNeighbors - 2;
+  const bool few = neighbors_.size() < tuning::kFewestNeighbors - 2 && neighbors_.lan().wants_outsider();
   const bool in_reach = exchange_.stream_in_reach(now);
   if (in_reach) trackers_.note_stream_in_reach(now);
   // A tracker pays for each call that it suggests. So a caller that is in finds the rest through leads.
   const bool is_in = neighbors_.transport().connects && in_reach && neighbors_.size() >= kHandful - 1;
   const Duration gap = is_in ? (deprived ? 6s : few ? 15s : 60s) : (deprived ? 500ms : few ? 2s : 15s);
   const bool misses_edge =
-      trackers_.edge() && (edge() == nullptr || now - edge()->path.heard() > kEdgeSilence);
+      trackers_.edge() && needs_edge() && (edge() == nullptr || now - edge()->path.heard() > kEdgeSilence);
   if (stranded || misses_edge || now - asked_trackers_ > gap + 2 * rest()) {
     asked_trackers_ = now;
     trackers_.want_candidates(now);
@@ -215,7 +242,7 @@ void Scout::call_for_help(Instant now) {
 }
 
 bool Scout::is_idle(Instant now, const Neighbor& neighbor) const {
-  if (&neighbor == edge()) return false;
+  if (&neighbor == edge() && needs_edge()) return false;
   if (neighbors_.is_backup_edge(neighbor.peer) && now - needed_backup_ < kBackupMemory) return false;
   const Duration trial = neighbor.claims_captive && !neighbor.offer.plays ? kCaptiveTrial : kTrial;
   return !neighbors_.seats().held_by(now, neighbor.id) && now - neighbor.opened >= trial &&
@@ -226,10 +253,11 @@ void Scout::prune(Instant now) {
   if (policy_.standing_by()) stood_by_ = now;
   const Neighbor* worst = nullptr;
   int idle = 0;
-  const auto uselessness = [](const Neighbor& neighbor) {
+  const Lan& lan = neighbors_.lan();
+  const auto uselessness = [&](const Neighbor& neighbor) {
     const bool offers = neighbor.offer.urgent_room > 0 && neighbor.holdings.newest != 0;
     return neighbor.path.round_trip() + neighbor.offer.decode_age / 2 + neighbor.path.penalty() +
-           (offers ? 0ms : 100ms);
+           (offers ? 0ms : 100ms) + lan.toll(neighbor.is_mate);
   };
   for (const Neighbor* neighbor : neighbors_.all()) {
     if (!is_idle(now, *neighbor)) continue;
@@ -237,9 +265,14 @@ void Scout::prune(Instant now) {
     if (worst == nullptr || uselessness(*neighbor) > uselessness(*worst)) worst = neighbor;
   }
   if (worst == nullptr) return;
+  const bool keeps_connections = neighbors_.transport().connects && neighbors_.in_shard() &&
+                                 exchange_.supplier().bookable_lanes() >= wire::kLanes / 2.0;
   if (worst->path.penalty() > kDoubtful && neighbors_.size() > tuning::kFewestNeighbors) {
     neighbors_.avoid(now, worst->peer, 30s);
+  } else if (!worst->is_mate && (lan.has_too_many_outsiders() || !lan.wants_edge())) {
+    neighbors_.part(*worst);
   } else if (neighbors_.size() > (now - stood_by_ < kTrial ? kStandbyNeighbors
+                                  : keeps_connections      ? kConnections
                                   : idle > 2               ? kEnoughNeighbors
                                                            : kViewerSeats)) {
     neighbors_.part(*worst);

@@ -27,6 +27,7 @@ class Scout {
   void keep_backup_edge(Instant now);
   void leave_dry_edge(Instant now, const Neighbor* backup);
   [[nodiscard]] const Neighbor* edge() const { return neighbors_.edge(); }
+  [[nodiscard]] bool needs_edge() const;
   void search(Instant now);
   void call_for_help(Instant now);
   [[nodiscard]] bool is_idle(Instant now, const Neighbor& neighbor) const;

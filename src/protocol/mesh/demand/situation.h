@@ -19,6 +19,7 @@ struct Situation {
   SegmentId live_edge = 0;         // Where the lanes begin.
   bool shares_line = false;        // With a page's HTTP stream.
   std::optional<wire::Lane> duty;  // The lane in which it stands by.
+  bool bids_as_leaf = false;       // See Lan.
   bool captive = false;            // It can reach only open hosts, or hardly anybody.
   Admission::State admission = Admission::State::kWatching;
   // A ladder narrows these, for a rung that the viewer carries, tries out or leaves.

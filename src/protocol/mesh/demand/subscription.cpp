@@ -184,7 +184,9 @@ const Neighbor* Subscription::liar(const Neighborhood& neighbors, const Store& s
 void Subscription::watch_supplier(Instant now, Neighborhood& neighbors, const Store& store) {
   const Neighbor* supplier = current_ ? neighbors.find(current_->supplier) : nullptr;
   if (supplier == nullptr) return enter(now, State::kSeeking);
-  if (neighbors.suspects(*supplier, Cadence::kKeepalive)) return enter(now, State::kSilent);
+  const bool pulses = fallback(now) && fallback_.pulses && !neighbors.transport().windowed;
+  if (neighbors.suspects(*supplier, pulses ? Cadence::kPulse : Cadence::kKeepalive))
+    return enter(now, State::kSilent);
   if (state_ == State::kSilent) withdraw(next_, now, neighbors);
   enter(now, supplier->offer.lanes[current_->order.lane].age ? State::kFlowing : State::kCutOff);
   // While the source is silent, every lane is cut off, and no other supplier would do better.

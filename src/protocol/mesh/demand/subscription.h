@@ -23,7 +23,8 @@ struct Placed {
 struct Fallback {
   PeerId peer{};
   Instant until = kLongAgo;
-  bool due = false;  // The supplier is leaving.
+  bool due = false;     // The supplier is leaving.
+  bool pulses = false;  // So its silence shows sooner.
 };
 
 // Where one lane comes from, and how well it does.

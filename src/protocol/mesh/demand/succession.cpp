@@ -12,6 +12,10 @@ constexpr Duration kLookPeriod = 100ms;
 // No standby replaces an origin that has been silent for less.
 constexpr Duration kEarliestTakeover = 400ms;
 
+// Pulses may take at most this share of its uplink.
+constexpr double kPulseShare = 0.05;
+constexpr int kPulseBytes = 60;
+
 // It could serve all the others.
 constexpr int kStrongEnough = 120;
 constexpr int kStandbyLoyalty = 40;       // Added to its bid when a root chooses again.
@@ -19,16 +23,21 @@ constexpr double kStandbyDistance = 0.7;  // Off it, for each ms of round trip.
 
 }  // namespace
 
-Succession::Succession(Neighborhood& neighbors, const Supplier& supplier, const ViewerPolicy& policy,
-                       Lanes& lanes, TrackerClient& trackers)
-    : neighbors_(neighbors), supplier_(supplier), policy_(policy), lanes_(lanes), trackers_(trackers) {}
+Succession::Succession(Neighborhood& neighbors, const Store& store, const Supplier& supplier,
+                       const ViewerPolicy& policy, Lanes& lanes, TrackerClient& trackers)
+    : neighbors_(neighbors),
+      store_(store),
+      supplier_(supplier),
+      policy_(policy),
+      lanes_(lanes),
+      trackers_(trackers) {}
 
 void Succession::handle_standby(Instant now, const Neighbor& from, const wire::Standby& standby) {
   const auto& current = lanes_[standby.lane].current();
   if (!current || current->supplier != from.id || current->path.size() != 1 || !trackers_.origin()) return;
   const bool chosen = standby.contact.id == neighbors_.self();
   const Contact fallback = chosen ? *trackers_.origin() : standby.contact;
-  lanes_.set_fallback(standby.lane, {fallback.id, now + kTerm, standby.leaving});
+  lanes_.set_fallback(standby.lane, {fallback.id, now + kTerm, standby.leaving, standby.pulses});
   if (neighbors_.find(fallback.id) != nullptr || !neighbors_.grant_favor(now, from)) return;
   if (!neighbors_.pay_for_dial(from, fallback)) return;
   if (!chosen) neighbors_.post(from, wire::Introduce{fallback.id});
@@ -45,11 +54,30 @@ void Succession::tick(Instant now) {
   const Neighbor* origin = origin_in(lane);
   if (origin == nullptr || policy_.is_relay()) return standby_.reset();
   if (policy_.retired()) return hand_over(lane, *origin);
+  if (now < pulse_until_) pulse(now, lane, *origin);
   if (now - announced_ < (standby_ ? kAnnouncePeriod : kLookPeriod)) return;
   announced_ = now;
   const Neighbor* standby = choose(lane);
   standby_ = standby != nullptr ? std::optional{standby->id} : std::nullopt;
+  pulses_ = standby != nullptr && may_pulse(lane);
+  if (pulses_) pulse_until_ = now + kTerm;
   if (standby != nullptr) announce(lane, *standby, *origin);
+}
+
+// Without hedging, viewers keep enough in hand, and their lines are often too jittery. A host that is short
+// of CPU could not keep the pace.
+bool Succession::may_pulse(wire::Lane lane) const {
+  const Rate cost = Rate::of((supplier_.receivers(lane) + 1) * kPulseBytes, tuning::kTick);
+  return store_.headroom().hedging && !neighbors_.transport().windowed && !neighbors_.in_shard() &&
+         neighbors_.clock().lag().strain() == 0ms && cost <= supplier_.capacity() * kPulseShare;
+}
+
+void Succession::pulse(Instant now, wire::Lane lane, const Neighbor& origin) {
+  neighbors_.pulse(now, origin);
+  for (const Neighbor* each : neighbors_.all()) {
+    if (wire::contains(each->served_lanes, lane) && !each->traits.far_end->windowed)
+      neighbors_.pulse(now, *each);
+  }
 }
 
 void Succession::follow_origin(Instant now) {
@@ -114,11 +142,14 @@ const Neighbor* Succession::choose(wire::Lane lane) const {
 }
 
 void Succession::announce(wire::Lane lane, const Neighbor& standby, const Neighbor& origin) {
-  const wire::Standby message{lane, policy_.retired(), neighbors_.contact(standby)};
-  neighbors_.post(origin, message);
+  const wire::Standby message{lane, policy_.retired(), neighbors_.contact(standby), pulses_};
+  const auto tell = [&](const Neighbor& to) {
+    if (may_name(message.contact.address, neighbors_.contact(to).address)) neighbors_.post(to, message);
+  };
+  tell(origin);
   for (const Auction::Place& place : supplier_.auction(lane).places()) {
     const Neighbor* receiver = neighbors_.find(place.neighbor);
-    if (place.order.lane == lane && receiver != nullptr) neighbors_.post(*receiver, message);
+    if (place.order.lane == lane && receiver != nullptr) tell(*receiver);
   }
 }
 

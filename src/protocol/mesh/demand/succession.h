@@ -12,10 +12,13 @@ namespace mixcast {
 // uplink free and a link to the origin, and the other receivers keep a link to it. If the root fails, the
 // standby takes its place and they all order from the standby: one round trip, and the tree keeps its shape.
 // When the origin itself is replaced, the roots fall back on the new one in the same way.
+//
+// Most of what a failure costs is the time to notice it. While viewers keep little in hand, a root therefore
+// *pulses*: it sends something at every tick, and is missed sooner (journal/pulses.md).
 class Succession {
  public:
-  Succession(Neighborhood& neighbors, const Supplier& supplier, const ViewerPolicy& policy, Lanes& lanes,
-             TrackerClient& trackers);
+  Succession(Neighborhood& neighbors, const Store& store, const Supplier& supplier,
+             const ViewerPolicy& policy, Lanes& lanes, TrackerClient& trackers);
 
   void handle_standby(Instant now, const Neighbor& from, const wire::Standby& standby);
   void tick(Instant now);
@@ -27,10 +30,13 @@ class Succession {
   void follow_origin(Instant now);
   [[nodiscard]] const Neighbor* origin_in(wire::Lane lane) const;
   [[nodiscard]] const Neighbor* choose(wire::Lane lane) const;
+  [[nodiscard]] bool may_pulse(wire::Lane lane) const;
+  void pulse(Instant now, wire::Lane lane, const Neighbor& origin);
   void hand_over(wire::Lane lane, const Neighbor& origin);
   void announce(wire::Lane lane, const Neighbor& standby, const Neighbor& origin);
 
   Neighborhood& neighbors_;
+  const Store& store_;
   const Supplier& supplier_;
   const ViewerPolicy& policy_;
   Lanes& lanes_;
@@ -38,6 +44,8 @@ class Succession {
   std::optional<NeighborId> standby_;  // Ours, while we are a root.
   PeerId origin_{};
   Instant announced_ = kLongAgo;
+  bool pulses_ = false;  // As last announced.
+  Instant pulse_until_ = kLongAgo;
 };
 
 }  // namespace mixcast

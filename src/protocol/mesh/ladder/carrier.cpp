@@ -39,7 +39,8 @@ void Carrier::limit(Instant now, Situation& situation) const {
 
 double Carrier::claim(Instant now) const {
   if (load_ == Load::kDraining) return std::clamp(2 - 2 * to_ms(now - since_) / to_ms(kDrain), 0.0, 1.0);
-  return load_ == Load::kWhole ? kCarriedShare : kLaneCarriedShare;
+  if (load_ == Load::kLanes) return kLaneCarriedShare;
+  return swarm_->neighbors().in_shard() ? kShardCarriedShare : kCarriedShare;
 }
 
 }  // namespace mixcast

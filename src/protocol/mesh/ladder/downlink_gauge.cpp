@@ -21,6 +21,9 @@ constexpr Duration kLongestGap = 60ms;
 // What was lost in a cut stays in the loss rate for a while.
 constexpr Duration kSilence = 300ms;
 constexpr Duration kLossMemory = 3s;
+// After a silence, the senders' windows open anew, and let old datagrams through at a pace that is not the
+// line's.
+constexpr Duration kReopening = 800ms;
 constexpr Duration kLongestDrain = 3s;
 
 }  // namespace
@@ -28,10 +31,12 @@ constexpr Duration kLongestDrain = 3s;
 void DownlinkGauge::note(const Arrival& arrival) {
   const Duration gap = arrival.at - std::exchange(last_, arrival.at);
   if (gap > kSilence) resumed_ = arrival.at;
+  if (gap > kSilence && since_ != kNever) reopens_until_ = arrival.at + kReopening;
   const double loss = arrival.at - resumed_ > kLossMemory ? arrival.loss : 0;
   const bool drops = loss > kHeavyLoss;
   if (gap > kLongestGap || (loss < kFirstLoss && arrival.queued < kShortQueue)) relaxed_ = arrival.at;
-  const bool full = gap <= kLongestGap && (drops || arrival.queued > kQueue) && since_ != kNever;
+  const bool full = gap <= kLongestGap && (drops || arrival.queued > kQueue) && since_ != kNever &&
+                    arrival.at >= reopens_until_;
   count(arrival.at, arrival.bytes);
   // If the queue grows this fast, the link is offered over twice what it carries, and waiting costs seconds.
   const bool floods = arrival.queued - first_queued_ > kWindow / 4;

@@ -51,7 +51,8 @@ class DownlinkGauge {
   Instant last_ = kLongAgo;
   Instant relaxed_ = kLongAgo;
   Instant resumed_ = kLongAgo;  // After the last silence.
-  Duration first_queued_{};     // At `since_`.
+  Instant reopens_until_ = kLongAgo;
+  Duration first_queued_{};  // At `since_`.
   std::int64_t bytes_ = 0;
   Reading reading_;
   Instant read_at_ = kLongAgo;

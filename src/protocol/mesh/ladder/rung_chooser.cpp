@@ -13,6 +13,8 @@ namespace {
 constexpr double kMargin = 1.4;
 constexpr double kMarginToStay = 1.3;
 constexpr double kMarginToFinish = 0.9;
+// A page climbs only with room to catch up after a hiccup, in which its suppliers' windows close.
+constexpr double kMarginToClimb = 1.8;
 // A short buffer loses part of every burst, and then part of its repairs.
 constexpr double kMarginOfShortBuffer = 1.5;
 // Two rungs overlap only for seconds.
@@ -190,8 +192,9 @@ Rung RungChooser::for_downlink(const Facts& facts) const {
   return highest(facts.level, [&](Rung rung) {
     if (!measured_ && rung >= facts.watched) return true;
     const double to_stay = drops_ ? kMarginOfShortBuffer : kMarginToStay;
+    const double to_enter = facts.has_page && rung < facts.watched ? kMarginToClimb : kMargin;
     const double margin =
-        std::max(rung == facts.approached ? kMargin / kIncumbency : kMargin, to_stay * 1.03);
+        std::max(rung == facts.approached ? to_enter / kIncumbency : to_enter, to_stay * 1.03);
     return !downlink_ || *downlink_ >= facts.level[rung].rate * (rung == facts.watched ? to_stay : margin);
   });
 }

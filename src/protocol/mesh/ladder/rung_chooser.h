@@ -22,6 +22,7 @@ class RungChooser {
     bool lacking = false;  // A lane has no supplier, and is sold out.
     bool behind = false;   // A piece is long overdue, though newer ones come.
     bool rough = false;    // It has windows, or its neighbors meet late pieces.
+    bool has_page = false;
   };
   struct Choice {
     Rung rung = kWholeStream;

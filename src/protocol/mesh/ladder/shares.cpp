@@ -38,7 +38,7 @@ int seats_for_receivers(std::span<const Stake> stakes) {
 
 }  // namespace
 
-void share_uplink(std::span<const Stake> stakes) {
+void share_uplink(std::span<const Stake> stakes, double usable) {
   const int receivers = seats_for_receivers(stakes);
   wire::Few<Use, kMaxRungs> uses;
   Use all;
@@ -50,7 +50,7 @@ void share_uplink(std::span<const Stake> stakes) {
     const auto& [swarm, claim, grows, least_suppliers] = stakes[i];
     const int hosts =
         std::max(receivers - (all.hosts - uses[i].hosts), static_cast<int>(std::lround(receivers * claim)));
-    swarm->exchange().set_share(std::max(1 - (all.uplink - uses[i].uplink), claim));
+    swarm->exchange().set_share(std::max(usable - (all.uplink - uses[i].uplink), usable * claim));
     if (grows)
       swarm->limit_receivers(hosts,
                              std::max(hosts + tuning::kUrgentReceivers - tuning::kReceivers, uses[i].hosts));

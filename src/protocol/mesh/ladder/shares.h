@@ -15,6 +15,7 @@ struct Stake {
 // Each swarm may book whatever the others do not use, so no upload is idle because it is kept for one rung,
 // and nobody is evicted before its place is wanted. Together they may serve as many hosts as their
 // suppliers leave seats for. When those become fewer, receivers are asked to move, but none is evicted.
-void share_uplink(std::span<const Stake> stakes);
+// All together book at most the `usable` part of the uplink.
+void share_uplink(std::span<const Stake> stakes, double usable);
 
 }  // namespace mixcast

@@ -18,6 +18,10 @@ inline constexpr Duration kRungFetch = 700ms;
 // come.
 [[nodiscard]] SegmentId end_of_rung(const Store& store, Instant switch_point);
 
+// The birth of the last piece that playback can reach without a gap, if it goes over to `next` at `cut` or
+// sooner.
+[[nodiscard]] Instant held_across(const Playback& playback, const Store& next, Instant cut);
+
 // How a viewer leaves a rung that comes slower than it plays. A way that skips nothing is taken even if the
 // picture stands still a little longer.
 struct Escape {
@@ -30,6 +34,8 @@ struct Escape {
   Way way = Way::kSkip;
   Instant from = kNever;  // The switch point is the first from this birth on.
   Duration skipped{};
+  bool leans = false;  // See Lean.
+  Duration queue{};
 };
 
 // `slowness`: the old rung's rate over the downlink's. `queue`: what waits in the downlink's buffer.

@@ -2,6 +2,7 @@
 
 #include "protocol/mesh/ladder/carrier.h"
 #include "protocol/mesh/ladder/downlink_gauge.h"
+#include "protocol/mesh/ladder/lean.h"
 #include "protocol/mesh/ladder/move.h"
 #include "protocol/mesh/ladder/rung_chooser.h"
 #include "protocol/mesh/ladder/switch_points.h"
@@ -41,12 +42,18 @@ class Switcher {
   // Whether a shortage moves it to a lower rung. Otherwise it is shed.
   [[nodiscard]] bool can_step_down() const;
   [[nodiscard]] RungPresence presence() const;
+  // While it has given up the played rung for another: the birth of the last piece that it can play, in
+  // either.
+  [[nodiscard]] std::optional<Instant> held_across_switch(const Playback& playback) const;
+  [[nodiscard]] const std::optional<Lean>& lean() const { return lean_; }
 
  private:
   void keep_all(Instant now, const Level& level, Playback& playback, Joiner& joiner);
   void choose(Instant now, const Level& level, Playback& playback, Joiner& joiner);
   void watch_downlink(Instant now, const Level& level, bool behind);
   [[nodiscard]] RungChooser::Facts facts(Instant now, const Level& level, const Playback& playback) const;
+  // Zero if nothing newer comes.
+  [[nodiscard]] Duration hole_age(Instant now, const Playback& playback) const;
   [[nodiscard]] bool falls_behind(Instant now, const Playback& playback) const;
   [[nodiscard]] Escape escape(Instant now, const Playback& playback) const;
   // Whether it leaves a rung that overfills the downlink by a Move.
@@ -77,6 +84,7 @@ class Switcher {
   std::unique_ptr<Swarm> watched_;
   std::optional<Move> move_;
   std::optional<Carrier> carrier_;
+  std::optional<Lean> lean_;
   std::vector<std::unique_ptr<Swarm>> lower_;  // If it keeps all: those below the top rung, in order.
   const Store* played_;
   SwitchReason jumped_for_{};

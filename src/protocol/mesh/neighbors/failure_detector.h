@@ -9,6 +9,7 @@ namespace mixcast {
 
 // How often a neighbor has promised to send us something.
 enum class Cadence {
+  kPulse,      // As a root may, whose failure is many's: see Succession.
   kKeepalive,  // As a supplier does to its receivers, and a root to the origin.
   kStatus,     // As everyone does.
 };
@@ -46,12 +47,17 @@ class FailureDetector {
   // By how much a datagram that queued this long exceeds the last one and the margin.
   [[nodiscard]] Duration spike(Duration queued) const { return queued - queued_ - margin(); }
   [[nodiscard]] bool suspect(Instant clock, Cadence cadence) const {
-    const Duration period = cadence == Cadence::kKeepalive ? 2 * tuning::kKeepalive + tuning::kTick
-                                                           : tuning::kIdleStatusPeriod + tuning::kKeepalive;
-    return silence(clock) > period + margin();
+    return silence(clock) > longest_gap(cadence) + margin();
   }
 
  private:
+  // The two quick ones allow for a lost datagram.
+  static constexpr Duration longest_gap(Cadence cadence) {
+    if (cadence == Cadence::kPulse) return 2 * tuning::kTick + tuning::kPulse;
+    return cadence == Cadence::kKeepalive ? 2 * tuning::kKeepalive + tuning::kTick
+                                          : tuning::kIdleStatusPeriod + tuning::kKeepalive;
+  }
+
   // Queueing beyond this counts as silence: what a choked supplier sends is of little use.
   static constexpr Duration kChoked = 150ms;
   // The neighbor writes the stamps that the jitter is measured by.

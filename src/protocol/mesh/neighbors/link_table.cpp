@@ -37,7 +37,8 @@ void LinkTable::note_losses(std::int64_t count) {
 void LinkTable::avoid(Instant now, PeerId peer, const std::optional<Address>& address, Duration span) {
   if (avoided_.size() == kMaxAvoided) avoided_.erase(avoided_.begin());
   Avoided& entry = avoided_.emplace_back(Avoided{peer, now + span});
-  if (!address) return;
+  // The culprit may sit at the next desk, and the other desks are all that we have.
+  if (!address || site_of(*address) == links.own_site()) return;
   entry.site = site_of(*address);
   entry.site_until = now + std::min(span, kLongestSuspicion);
 }

@@ -14,6 +14,7 @@ struct Neighbor {
   Instant opened;
   PathHealth path;
   PathTraits traits;
+  bool is_mate = false;  // See Lan.
 
   Bypass bypass;
   bool windowed = false;      // What it sends us passes a window.
@@ -58,17 +59,20 @@ using Neighbors = std::vector<const Neighbor*>;
 template <typename T, bool kOutlastsReturn = false>
 class PerNeighbor {
  public:
-  explicit PerNeighbor(int max_links) : slots_(max_links) {}
+  explicit PerNeighbor(int max_links) : pages_((max_links + kPageSlots - 1) / kPageSlots) {}
 
   T& operator[](const Neighbor& neighbor) {
-    auto& slot = slots_[neighbor.id.link];
+    auto& page = pages_[neighbor.id.link / kPageSlots];
+    if (page.empty()) page.resize(kPageSlots);
+    auto& slot = page[neighbor.id.link % kPageSlots];
     if (!slot.is_of(neighbor)) slot = {neighbor.id, neighbor.opened, T{}};
     return slot.value;
   }
   const T& operator[](const Neighbor& neighbor) const {
     static const T fresh{};
-    const auto& slot = slots_[neighbor.id.link];
-    return slot.is_of(neighbor) ? slot.value : fresh;
+    const auto& page = pages_[neighbor.id.link / kPageSlots];
+    const std::size_t at = neighbor.id.link % kPageSlots;
+    return !page.empty() && page[at].is_of(neighbor) ? page[at].value : fresh;
   }
 
  private:
@@ -83,7 +87,10 @@ class PerNeighbor {
     }
   };
 
-  std::vector<Slot> slots_;
+  // Links take the lowest free slot, so most pages are never used, and take no memory.
+  static constexpr int kPageSlots = 8;
+
+  std::vector<std::vector<Slot>> pages_;
 };
 
 // For what a neighbor must not be rid of by leaving the rung and returning.

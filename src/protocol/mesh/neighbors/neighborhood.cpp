@@ -326,6 +326,7 @@ void Neighborhood::tick(Instant now) {
     outbox_.tick(now, neighbor);
     if (neighbor.served_lanes != 0) outbox_.keep_alive(now, neighbor);
   }
+  find_mates(now);
 }
 
 const Neighbor* Neighborhood::next_to_tell(Instant now, Rate uplink) {

@@ -3,8 +3,10 @@
 #include <memory>
 
 #include "base/trace.h"
+#include "protocol/mesh/neighbors/lan.h"
 #include "protocol/mesh/neighbors/link_table.h"
 #include "protocol/mesh/neighbors/outbox.h"
+#include "protocol/mesh/neighbors/roll_call.h"
 
 namespace mixcast {
 
@@ -45,6 +47,10 @@ class Neighborhood {
   void note_order(Instant now, const Neighbor& supplier);
   [[nodiscard]] const Seats& seats() const { return seats_; }
 
+  [[nodiscard]] const Lan& lan() const { return lan_; }
+  [[nodiscard]] Lan& lan() { return lan_; }
+  void set_place(const std::optional<Whereabouts>& place);
+
   // Our own link's health.
   [[nodiscard]] const ReceiveClock& clock() const { return table_->clock; }
   // When anything last came from anyone.
@@ -70,8 +76,10 @@ class Neighborhood {
       return !suspects(each, each.supplies() ? Cadence::kKeepalive : Cadence::kStatus);
     };
     const bool stands_by = is_backup_edge(neighbor.peer) && edge() != nullptr && alive(*edge());
-    return alive(neighbor) && !neighbor.path.backing_off(now) && !stands_by;
+    return alive(neighbor) && !neighbor.path.backing_off(now) && !stands_by &&
+           !roll_call_.is_absent(neighbor);
   }
+  [[nodiscard]] RollCall& roll_call() { return roll_call_; }
   void back_off(const Neighbor& neighbor, Instant until) { own(neighbor).path.back_off(until); }
   void penalize(const Neighbor& neighbor, Duration penalty) { own(neighbor).path.penalize(penalty); }
   void note_delivery(const Neighbor& neighbor) { own(neighbor).path.note_delivery(); }
@@ -102,6 +110,7 @@ class Neighborhood {
   void avoid(Instant now, PeerId peer, Duration span);
   // The origin may be slow or silent, but there is no other to turn to.
   void never_avoid(PeerId origin) { table_->origin = origin; }
+  [[nodiscard]] bool in_shard() const { return table_->edges.own().has_value(); }
   // Whether it is the relay of our shard, by the word of that shard's tracker.
   [[nodiscard]] bool is_edge(PeerId peer) const {
     return peer == table_->edges.own() || is_backup_edge(peer);
@@ -123,6 +132,7 @@ class Neighborhood {
   bool post(const Neighbor& to, const wire::Message& message) { return outbox_.post(to, message); }
   void send_status(const Neighbor& to) { outbox_.send_status(to); }
   void keep_alive(Instant now, const Neighbor& to) { outbox_.keep_alive(now, to); }
+  void pulse(Instant now, const Neighbor& to) { outbox_.keep_alive(now, to, tuning::kPulse); }
   [[nodiscard]] bool status_due(Instant now, const Neighbor& to) const { return outbox_.status_due(now, to); }
   [[nodiscard]] Bytes take_notes(const Neighbor& to, std::size_t room = SIZE_MAX) {
     return outbox_.take_notes(to, room);
@@ -185,11 +195,15 @@ class Neighborhood {
   void hold_seat(Instant now, const Neighbor& neighbor);
   void report_losses(Instant now, Neighbor& neighbor);
 
+  void find_mates(Instant now);
+
   std::shared_ptr<LinkTable> table_;
   Links& links_;
   Seats& seats_;
   Rung rung_;
   Outbox outbox_;
+  Lan lan_;
+  RollCall roll_call_;
   std::vector<std::unique_ptr<Entry>> by_link_;
   Neighbors open_;
   Neighbors by_tag_;           // Sorted.

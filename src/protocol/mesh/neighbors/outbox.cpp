@@ -29,8 +29,8 @@ void Outbox::send_status(const Neighbor& to) {
   queue(to);
 }
 
-void Outbox::keep_alive(Instant now, const Neighbor& to) {
-  if (now - entries_[to].sent >= tuning::kKeepalive) queue(to);
+void Outbox::keep_alive(Instant now, const Neighbor& to, Duration after) {
+  if (now - entries_[to].sent >= after) queue(to);
 }
 
 void Outbox::tick(Instant now, const Neighbor& to) {

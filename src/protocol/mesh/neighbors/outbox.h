@@ -20,7 +20,7 @@ class Outbox {
   bool post(const Neighbor& to, const wire::Message& message);
   void send_status(const Neighbor& to);
   // Sends an empty datagram, if we have been quiet toward it for as long as a supplier may.
-  void keep_alive(Instant now, const Neighbor& to);
+  void keep_alive(Instant now, const Neighbor& to, Duration after = tuning::kKeepalive);
   // Sends a status if its period is over, and whatever has had to wait.
   void tick(Instant now, const Neighbor& to);
 

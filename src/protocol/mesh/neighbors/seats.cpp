@@ -15,7 +15,11 @@ std::ptrdiff_t taken(Instant now, const std::vector<Instant>& seats) {
 }  // namespace
 
 bool Seats::available(Instant now, NeighborId neighbor, SeatUse use) const {
-  if (held_by(now, neighbor) || seats_ > std::ssize(until_)) return true;
+  return held_by(now, neighbor) || has_room(now, use);
+}
+
+bool Seats::has_room(Instant now, SeatUse use) const {
+  if (seats_ > std::ssize(until_)) return true;
   return seats_ - taken(now, until_) - taken(now, vacated_) - taken(now, lapsed_) > static_cast<int>(use);
 }
 

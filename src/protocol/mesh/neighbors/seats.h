@@ -32,6 +32,8 @@ class Seats {
   // kLongAgo if the neighbor has never had one.
   [[nodiscard]] Instant until(NeighborId neighbor) const { return until_[neighbor.link]; }
   [[nodiscard]] bool available(Instant now, NeighborId neighbor, SeatUse use) const;
+  // For one more host.
+  [[nodiscard]] bool has_room(Instant now, SeatUse use) const;
 
   // The only way to get one.
   [[nodiscard]] bool take(Instant now, NeighborId neighbor, SeatUse use, Duration span);

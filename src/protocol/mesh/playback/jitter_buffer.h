@@ -18,17 +18,26 @@ class JitterBuffer {
  public:
   void note_decoded(Instant now, Duration age);
   void note_neighbors(std::vector<Duration> peaks);
+  // For each survey of the neighbors: whether a joiner has called since the last.
+  void note_joiners(Instant now, bool has_called);
+  // Whether faults further up are hidden from it: relays bridge its lanes, and no congestion window halves
+  // on their way.
+  void set_sheltered(bool sheltered) { sheltered_ = sheltered; }
 
   [[nodiscard]] Duration peak() const { return peak_; }
+  // Higher in a crowd. It is what it tells its neighbors, so those whom no joiner calls prepare too.
+  [[nodiscard]] Duration expected_peak() const;
   [[nodiscard]] Duration neighbors_peak() const { return neighbors_peak_; }
-  // `overdue`: the age of a segment that has yet to come.
-  [[nodiscard]] Duration target(Duration overdue = {}) const;
+  // `usual`: the typical decode age. `overdue`: the age of a segment that has yet to come.
+  [[nodiscard]] Duration target(Duration usual, Duration overdue) const;
 
  private:
   Duration peak_{};
   Duration neighbors_peak_{};
   Duration observed_{};  // For how long segments have been coming.
   Instant noted_ = kLongAgo;
+  Instant called_ = kLongAgo;  // A leaky bucket of joiners' calls: when it will be empty.
+  bool sheltered_ = false;
 };
 
 }  // namespace mixcast

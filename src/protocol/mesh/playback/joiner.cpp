@@ -109,6 +109,11 @@ void Joiner::survey_neighbors(Instant now) {
   std::vector<Duration> peaks;
   for (const Neighbor* neighbor : *neighbors_) peaks.push_back(neighbor->offer.peak_age);
   playback_.jitter_buffer().note_neighbors(std::move(peaks));
+  const auto joins = [&](const Neighbor* each) {
+    return each->status_heard && !each->offer.plays &&
+           now - each->opened < tuning::kStatusPeriod + tuning::kTick / 2;
+  };
+  playback_.jitter_buffer().note_joiners(now, std::ranges::any_of(*neighbors_, joins));
   next_survey_ = now + tuning::kStatusPeriod;
 }
 

@@ -42,6 +42,8 @@ class Playback {
   void set_clock_doubt(Duration doubt);
   // Bounds what the jitter buffer may ask for.
   void set_range(DelayRange range) { range_ = range; }
+  // Whether a page stands behind it, which can open an edge's stream.
+  [[nodiscard]] bool has_page() const { return range_.is_hidden; }
   [[nodiscard]] JitterBuffer& jitter_buffer() { return jitter_buffer_; }
   [[nodiscard]] const JitterBuffer& jitter_buffer() const { return jitter_buffer_; }
 

@@ -83,6 +83,14 @@ bool HeldSegment::mix(Random& random, ByteSpan buffer, wire::Coded& packet) cons
   return true;
 }
 
+void HeldSegment::dealt(wire::Lane lane, int index, ByteSpan buffer, wire::Coded& packet) const {
+  const int turn = (lane + wire::kLanes - header_.first_lane) % wire::kLanes + index * wire::kLanes;
+  const ByteSpan row = buffer.first(shape_.row_bytes());
+  body_.value().source().systematic(turn, row);
+  packet.verified = true;
+  packet.row = row;
+}
+
 bool HeldSegment::sealed(wire::Lane lane, int index, wire::Coded& packet) const {
   for (const SealedRow& kept : sealed_rows()) {
     if (kept.lane != lane || index-- > 0) continue;

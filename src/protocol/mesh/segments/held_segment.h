@@ -43,6 +43,8 @@ class HeldSegment {
 
   // Fills in a packet with a fresh mix, in `buffer`. False if there is nothing to mix.
   bool mix(Random& random, ByteSpan buffer, wire::Coded& packet) const;
+  // The same with the lane's `index`th block or spare, which costs only a copy. It must be verified.
+  void dealt(wire::Lane lane, int index, ByteSpan buffer, wire::Coded& packet) const;
   // Fills in a packet with the lane's `index`th sealed row, if it is here.
   bool sealed(wire::Lane lane, int index, wire::Coded& packet) const;
 

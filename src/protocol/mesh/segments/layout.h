@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory>
+
 #include "base/crypto/crypto.h"
 #include "base/rung.h"
 #include "base/segment.h"
@@ -16,6 +18,9 @@
 //   birth | stream rate | media | zeros | signature
 //
 // The signature covers the header and all the rest, so the manifest needs no message of its own.
+//
+// The mesh may carry the media *packed*, under a header with the packed size. What is signed, and what leaves
+// the mesh by HTTP, is always the plain body.
 namespace mixcast {
 
 inline constexpr std::size_t kManifestBytes = 8 + 4;
@@ -73,11 +78,14 @@ struct Channel {
                : header.size;
   }
   [[nodiscard]] coding::Shape stored_shape(const wire::SegmentHeader& header) const;
+  // For its header: packed, if that is shorter.
+  [[nodiscard]] std::size_t coded_size(const Segment& segment) const;
 };
 
-// A body whose signature is known to hold.
+// A body whose signature is known to hold. It never changes, so copies share their bytes.
 class Body {
  public:
+  // The header has the segment's size, or its coded_size().
   static Body sign(const Channel& channel, const EventKey& key, const wire::SegmentHeader& header,
                    const Segment& segment, const Dealing& dealing);
   static std::optional<Body> verify(const Channel& channel, const wire::SegmentHeader& header,
@@ -85,9 +93,12 @@ class Body {
   // Reads what whole() gave.
   static std::optional<Body> read(const Channel& channel, Reader& in);
 
-  // The header and the blocks. The header tells their length.
+  // The plain body behind a header, which tells its length.
   [[nodiscard]] ByteView whole() const;
+  // As the mesh has it.
   [[nodiscard]] wire::SegmentHeader header() const;
+  // Of its plain media, with a piece's index.
+  [[nodiscard]] std::size_t size() const;
   [[nodiscard]] EventTime born() const;
   // How much older it is than that.
   [[nodiscard]] Duration waited() const;
@@ -97,24 +108,20 @@ class Body {
   [[nodiscard]] bool resumes() const;
   // Whole TS packets. A piece's index is no part of them.
   [[nodiscard]] ByteView media() const;
-  [[nodiscard]] Rung rung() const { return rung_; }
+  [[nodiscard]] Rung rung() const;
   // The segments that it holds a version of. Without a ladder, that is just itself.
   [[nodiscard]] PieceIndex index() const;
-  [[nodiscard]] Receipt receipt(const Crypto& crypto) const;
-  [[nodiscard]] coding::Source source() const { return {shape_, &bytes_[wire::kSegmentHeaderBytes]}; }
+  [[nodiscard]] const Receipt& receipt() const;
+  [[nodiscard]] coding::Source source() const;
 
  private:
-  Body(const Channel& channel, const wire::SegmentHeader& header);
-  [[nodiscard]] bool is_signed(const Channel& channel) const;
-  [[nodiscard]] std::uint64_t birth_field() const;
-  [[nodiscard]] std::uint32_t rate_field() const;
-  [[nodiscard]] ByteSpan blocks();
-  [[nodiscard]] ByteView payload() const;
+  struct Contents;
 
-  coding::Shape shape_;
-  std::size_t media_bytes_;
-  Rung rung_;
-  Bytes bytes_;  // The header, the blocks, and the space that the coder may read past them.
+  explicit Body(std::shared_ptr<const Contents> contents) : contents_(std::move(contents)) {}
+  static std::optional<Body> from_blocks(const Channel& channel, const wire::SegmentHeader& header,
+                                         ByteView blocks);
+
+  std::shared_ptr<const Contents> contents_;
 };
 
 }  // namespace mixcast

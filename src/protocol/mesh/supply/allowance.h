@@ -13,6 +13,12 @@ class Allowance {
     return extras_.take(now, to_seconds(uplink_time), kExtraShare, from_seconds(1 / kExtraShare));
   }
 
+  // A *hog* keeps asking for more repairs than losses explain.
+  void note_asked(Instant now, int packets) {
+    if (!asked_.take(now, packets, kUsualRepairs, kRepairBurst)) hog_until_ = now + kRepairBurst;
+  }
+  [[nodiscard]] bool is_hog(Instant now) const { return now < hog_until_; }
+
   // A retry budget, as in gRPC: each fresh packet earns a part of one replacement. A line that loses more
   // than that is full, and replacements would only make it worse.
   void note_fresh_packet() { replacements_ = std::min(replacements_ + kReplacedShare, kLongestBurst); }
@@ -33,6 +39,8 @@ class Allowance {
 
  private:
   static constexpr double kExtraShare = 1.0 / 3;
+  static constexpr double kUsualRepairs = 16;  // Packets a second.
+  static constexpr Duration kRepairBurst = 4s;
   static constexpr double kReplacedShare = 0.25;
   static constexpr double kLongestBurst = 16;
   static constexpr Duration kPacedFor = 5s;
@@ -40,7 +48,9 @@ class Allowance {
   static constexpr double kPace = 1.5;
 
   TokenBucket extras_;
+  TokenBucket asked_;
   TokenBucket pace_;
+  Instant hog_until_ = kLongAgo;
   Instant paced_until_ = kLongAgo;
   double replacements_ = kLongestBurst / 4;
 };

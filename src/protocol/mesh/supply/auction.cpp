@@ -10,6 +10,8 @@ using wire::Standing;
 // An urgent order of any sharer passes this, and that of a viewer who shares nothing does not.
 constexpr int kMarginOfChoked = urgent_bid(tuning::kPlayingBid - 1) + 1 - tuning::kPlayingBid;
 
+constexpr std::size_t kFewPlaces = 32;
+
 bool is_choked(const Neighbor& holder, Instant clock) {
   return holder.path.liveness().fresh() < holder.path.heard() &&
          clock - holder.path.heard() < tuning::kIdleStatusPeriod;
@@ -51,8 +53,17 @@ wire::Bid Auction::price(const Neighbor& bidder, Handicap handicap) const {
 }
 
 const Auction::Place* Auction::find(const Neighbor& holder, wire::Lane lane) const {
-  return wire::contains(held_[holder], lane) ? &*std::ranges::find_if(places_, held_by(holder, lane))
-                                             : nullptr;
+  return wire::contains(held_[holder], lane) ? &places_[position(holder, lane)] : nullptr;
+}
+
+std::size_t Auction::position(const Neighbor& holder, wire::Lane lane) const {
+  const auto search = [&] { return std::ranges::find_if(places_, held_by(holder, lane)) - places_.begin(); };
+  if (places_.size() <= kFewPlaces) return search();
+  const std::size_t key = std::size_t{holder.id.link} * wire::kLanes + lane;
+  positions_.resize(std::max(positions_.size(), key + 1));
+  std::uint32_t& last = positions_[key];
+  if (last >= places_.size() || !held_by(holder, lane)(places_[last])) last = search();
+  return last;
 }
 
 void Auction::add(Instant now, const Neighbor& bidder, const wire::StandingOrder& order, Handicap handicap) {
@@ -62,7 +73,7 @@ void Auction::add(Instant now, const Neighbor& bidder, const wire::StandingOrder
 }
 
 void Auction::update(const Neighbor& holder, const wire::StandingOrder& order, Handicap handicap) {
-  Place& place = *std::ranges::find_if(places_, held_by(holder, order.lane));
+  Place& place = places_[position(holder, order.lane)];
   place.order.bid = order.bid;
   place.order.lean = order.lean;
   place.order.until = order.until;
@@ -75,7 +86,7 @@ void Auction::remove(const Neighbor& holder, wire::Lane lane) {
 }
 
 void Auction::evict(Instant now, const Neighbor& holder, wire::Lane lane) {
-  Place& place = *std::ranges::find_if(places_, held_by(holder, lane));
+  Place& place = places_[position(holder, lane)];
   if (std::exchange(place.standing, Standing::kEvicted) == Standing::kEvicted) return;
   place.since = now;
   neighbors_.send_status(holder);
@@ -84,6 +95,13 @@ void Auction::evict(Instant now, const Neighbor& holder, wire::Lane lane) {
 void Auction::give_up(Instant now, const Neighbor& holder, wire::Lane lane) {
   remove(holder, lane);
   last_loss_ = now;
+}
+
+void Auction::bar(Instant now, const Neighbor& holder, wire::Lane lane) {
+  Place& place = *std::ranges::find_if(places_, held_by(holder, lane));
+  if (std::exchange(place.standing, Standing::kEvicted) == Standing::kEvicted) return;
+  place.since = now;
+  neighbors_.send_status(holder);
 }
 
 void Auction::settle(Instant now) {

@@ -88,6 +88,8 @@ class Auction {
   void evict(Instant now, const Neighbor& holder, wire::Lane lane);
   // Removes a place whose holder is taken for dead.
   void give_up(Instant now, const Neighbor& holder, wire::Lane lane);
+  // Evicts the holder, with the usual grace.
+  void bar(Instant now, const Neighbor& holder, wire::Lane lane);
   // Ranks the places, drops those whose time is up, and tells all whose standing has changed.
   void settle(Instant now);
   // Drops one evicted place at once, or else one that ends: its end may be as far off as its holder likes.
@@ -110,6 +112,8 @@ class Auction {
   // Whether the bidder is among the hosts that fit, or would be. An evicted place gives no such right.
   [[nodiscard]] bool has_seat(const Neighbor& bidder, Room room) const;
   [[nodiscard]] int room_for(const Neighbor& bidder, Room room) const;
+  // It must have one.
+  [[nodiscard]] std::size_t position(const Neighbor& holder, wire::Lane lane) const;
   void note_contest(Instant now);
   void drop_lapsed(Instant now);
 
@@ -131,6 +135,8 @@ class Auction {
       hosts_;  // By their best places. A server's room is never bound by hosts.
   std::vector<Place> places_;
   PerNeighbor<wire::LaneSet> held_;  // An index of the places.
+  // By link and lane, where a place was last found. Only for a server's many places.
+  mutable std::vector<std::uint32_t> positions_;
 };
 
 }  // namespace mixcast

@@ -13,7 +13,7 @@ constexpr Duration kWariness = 2min;
 constexpr Duration kUnproven = 50ms;
 // Fewer starve at the origin in any small event on poor lines.
 constexpr int kCrowd = 3;
-// Between statements. A trial waits for those, and hosts that dial slowly make theirs less often.
+// Between statements. A trial waits for those, and browsers and large audiences make theirs less often.
 constexpr Duration kUsualPeriod = 2s;
 
 }  // namespace
@@ -26,12 +26,10 @@ void Audit::tick(Instant now, Neighborhood& neighbors, bool flowing, int free_pl
   if (relays_ && flowing && count_starving(now, neighbors.all()) >= kCrowd) trials_.note_starving(now);
   // Without the trackers nobody could be vouched for.
   const bool in_session = flowing && now - books_.answered() < books_.period();
-  const auto slowness =
-      std::clamp<std::int64_t>((books_.period() + kUsualPeriod / 2) / kUsualPeriod, 1, most_slowness_);
   for (const Neighbor* neighbor : neighbors.all()) {
     const bool was_rationed = credits_[*neighbor].rationed;
     const bool was_believed = credits_[*neighbor].ceiling > tuning::kPlayingBid;
-    assess(now, *neighbor, neighbors.contact(*neighbor).address, in_session ? elapsed / slowness : 0ms);
+    assess(now, *neighbor, neighbors.contact(*neighbor).address, in_session ? elapsed : 0ms);
     if (relays_ && was_believed && credits_[*neighbor].ceiling <= tuning::kPlayingBid) {
       const auto& verdict = books_.record(*neighbor).verdict;
       MIXCAST_TRACE("trial.failed", {"peer", neighbor->peer}, {"given", credits_[*neighbor].given},
@@ -65,7 +63,8 @@ void Audit::assess(Instant now, const Neighbor& neighbor, const Address& address
     // One who is left out has used up its trial by waiting for a place.
     if (verdict && verdict->outsider && !verdict->insider && neighbor.served_lanes == 0)
       trials_.renew(host, credit);
-    trials_.review(now, host, neighbor.served_lanes != 0, on_trial, credit);
+    const auto slowness = std::max<std::int64_t>((books_.period() + kUsualPeriod / 2) / kUsualPeriod, 1);
+    trials_.review(now, host, neighbor.served_lanes != 0, on_trial / slowness, credit);
     if (verdict && verdict->insider) credit.ceiling = tuning::kPlayingBid;
     // Accomplices have only six votes each to hand round. With credit for growth they would outbid real hubs,
     // and hold a lane through one trial after another.

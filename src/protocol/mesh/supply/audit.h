@@ -32,7 +32,6 @@ class Audit {
   void assess(Instant now, const Neighbor& neighbor, const Address& address, Duration on_trial = {});
   [[nodiscard]] wire::Offer believed(Instant now, const Neighbor& from, wire::Offer offer);
   void note_cheat(Instant now);
-  void set_audience(const Transport& usual) { most_slowness_ = usual.dial_slowness; }
   // `share` is the length of stream that the packet amounts to.
   void note_pushed(Instant now, const Neighbor& to, Duration share);
 
@@ -61,7 +60,6 @@ class Audit {
   std::array<Duration, wire::kLanes> median_offers_{};
   bool scarce_ = false;        // Our places are few, and our neighbors have others to turn to.
   bool cheats_about_ = false;  // So say many of our neighbors.
-  int most_slowness_ = 1;      // Of trials.
   Instant caught_ = kLongAgo;  // When we last caught a taker.
   Instant round_ = kLongAgo;
   Instant cheated_until_ = kLongAgo;

@@ -1,6 +1,7 @@
 #include "protocol/mesh/supply/exchange.h"
 
 #include "protocol/mesh/neighbors/poll.h"
+#include "protocol/mesh/supply/thin_uplink.h"
 #include "protocol/mesh/tuning.h"
 
 namespace mixcast {
@@ -16,6 +17,7 @@ constexpr double kHushOfUplink = 0.1;
 // Of a server's uplink. When roots fail, hundreds call, and even to refuse them all would make its lanes
 // late. So beyond this it answers only their statuses, and its receivers.
 constexpr double kSiege = 0.1;
+constexpr double kToBeginGiving = 0.85;  // So that an estimate that wanders evicts nobody.
 constexpr std::size_t kLeads = 3;
 constexpr std::size_t kEdgeSearch = 400;
 
@@ -31,6 +33,18 @@ void limit_repair_takers(Instant now, Neighborhood& neighbors) {
     const bool has_lanes = (all[i]->served_lanes | all[i]->ordered_lanes) != 0;
     if (!has_lanes && neighbors.seats().held_by(now, all[i]->id) && --room < 0) neighbors.part(*all[i]);
   }
+}
+
+// What comes over other links from the same address, and so by the same path.
+Rate rate_beside(const Neighborhood& neighbors, const Neighbor& link) {
+  const auto mean = [&](const Neighbor& each) { return neighbors.guards().detector(each.id.link).mean(); };
+  Rate rate;
+  if (mean(link) == Rate{}) return rate;
+  for (const Neighbor* each : neighbors.all()) {
+    if (each != &link && neighbors.contact(*each).address.ip == neighbors.contact(link).address.ip)
+      rate.bits_per_second += mean(*each).bits_per_second;
+  }
+  return rate;
 }
 
 // Whether what comes from most other sites has queued too. Then it is our own downlink. What to take there is
@@ -98,7 +112,10 @@ void Exchange::tick(Instant now) {
             control > std::max(store_.stream_rate() * kHushOfStream, uplink_.capacity() * kHushOfUplink);
   besieged_ = config_.known_uplink && control > std::max(uplink_.capacity() * kSiege, ControlLoad::kCalm * 2);
   audit_.tick(now, neighbors_, store_.flowing(now), config_.is_edge ? INT_MAX : supplier_.free_places());
-  supplier_.tick(now, uplink_.capacity() * share_, control * share_);
+  const bool keeps_uplink =
+      neighbors_.transport().windowed && neighbors_.in_shard() && neighbors_.rung() != kWholeStream &&
+      is_thin(uplink_.capacity() * (supplier_.booked() > 0 ? 1 : kToBeginGiving), store_.stream_rate());
+  supplier_.tick(now, keeps_uplink ? Rate{} : uplink_.capacity() * share_, control * share_);
   pusher_.tick(now);
   uplink_.note_behind(pusher_.lag(now));
   if (measures_) uplink_.tick(now);
@@ -118,6 +135,15 @@ std::optional<Transmit> Exchange::poll_transmit(Instant now, ByteSpan buffer) {
   const auto padding = measures_ ? prober_.poll_padding(now, buffer) : std::nullopt;
   if (padding) uplink_.note_sent(now, count_sent(*padding));
   return padding;
+}
+
+std::optional<Transmit> Exchange::poll_feed(Instant now, ByteSpan buffer) {
+  std::optional<Transmit> transmit;
+  while (!transmit && feeds()) {
+    if (const auto push = pusher_.take(now)) transmit = send_push(now, *push, buffer);
+  }
+  if (transmit) note_sent(now, *transmit);
+  return transmit;
 }
 
 void Exchange::note_sent(Instant now, const Transmit& transmit) {
@@ -240,12 +266,14 @@ void Exchange::handle_wish(const Neighbor& from, const wire::Wish& wish) {
     if ((config_.is_edge && other->offer.room == 0) || !in_reach(*other)) continue;
     // Whoever followed a lead to another edge would take it for a viewer, and pay no toll.
     if (neighbors_.is_edge(other->peer)) continue;
+    if (!may_name(neighbors_.contact(*other).address, neighbors_.contact(from).address)) continue;
     const auto& offer = other->offer.lanes[wish.lane];
     const auto& age = offer.age;
     const bool affordable = offer.affordable(wish.bid) || (wish.urgent && other->offer.urgent_room > 0);
     if (other == &from || !age || !affordable || neighbors_.suspects(*other, Cadence::kStatus)) continue;
-    const Duration merit =
-        *age + other->path.penalty() + std::max(other->path.one_way(), from.path.one_way());
+    const Duration merit = *age + other->path.penalty() +
+                           std::max(other->path.one_way(), from.path.one_way()) +
+                           neighbors_.lan().toll(other->is_mate == from.is_mate);
     leads.emplace_back(merit, wire::Lead{wish.lane, neighbors_.contact(*other), *age + other->path.penalty(),
                                          other->path.round_trip()});
   }
@@ -255,9 +283,9 @@ void Exchange::handle_wish(const Neighbor& from, const wire::Wish& wish) {
 }
 
 void Exchange::handle_introduce(const Neighbor& from, const wire::Introduce& request) {
-  if (const Neighbor* callee = neighbors_.find(request.callee)) {
+  const Neighbor* callee = neighbors_.find(request.callee);
+  if (callee != nullptr && may_name(neighbors_.contact(from).address, neighbors_.contact(*callee).address))
     neighbors_.post(*callee, wire::Introduction{neighbors_.contact(from)});
-  }
 }
 
 std::optional<Transmit> Exchange::compose(Instant now, ByteSpan buffer) {
@@ -310,7 +338,11 @@ std::optional<Transmit> Exchange::send_push(Instant now, const Push& push, ByteS
   wire::Coded packet{.header = segment->header(), .lane = push.lane, .holdup = push.holdup};
   std::array<std::uint8_t, kMaxRowBytes> row;
   const bool as_it_came = push.sealed && segment->sealed(*push.lane, push.index, packet);
-  if (!as_it_came && !segment->mix(random_, row, packet)) return std::nullopt;
+  // Whoever takes all lanes from an edge has nobody else's packets that these must differ from.
+  const bool as_dealt =
+      !as_it_came && config_.is_edge && push.lane && to->served_lanes == kAllLanes && segment->body();
+  if (as_dealt) segment->dealt(*push.lane, push.index, row, packet);
+  if (!as_it_came && !as_dealt && !segment->mix(random_, row, packet)) return std::nullopt;
   if (config_.conduct != nullptr) {
     if (as_it_came) std::ranges::copy(packet.row, row.begin());
     packet.row = ByteView{row}.first(packet.row.size());
@@ -362,7 +394,7 @@ std::optional<wire::Status> Exchange::write_status(Instant now, const Neighbor& 
     const OverflowDetector& detector = neighbors_.guards().detector(to.id.link);
     const bool is_our_own = all_queue(neighbors_, to);
     status.offer.overflowed = detector.overflowed() && !is_our_own;
-    status.offer.path_has_room = detector.has_room() || is_our_own;
+    status.offer.path_has_room = detector.has_room(rate_beside(neighbors_, to)) || is_our_own;
   }
   status.offer.cheated = audit_.cheated(now);
   if (config_.add_orders) config_.add_orders(now, to.id, status);

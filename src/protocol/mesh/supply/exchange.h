@@ -73,6 +73,10 @@ class Exchange {
   void note_sent(Instant now, const Transmit& transmit);
   // See Node.
   void note_overhead(Instant now, std::size_t bytes);
+  // Whether a push waits that many hang on.
+  [[nodiscard]] bool feeds() const { return pusher_.feeds(); }
+  // That push, whatever the pacer says. It is charged all the same.
+  [[nodiscard]] std::optional<Transmit> poll_feed(Instant now, ByteSpan buffer);
   [[nodiscard]] Instant next_push() const {
     return pusher_.idle() && !uplink_.estimator().wants_load() ? kNever : uplink_.resume_at();
   }
@@ -83,7 +87,6 @@ class Exchange {
   void handle_verdicts(Instant now, const tracking::Verdicts& verdicts) {
     books_.handle_verdicts(now, verdicts);
   }
-  void set_audience(const Transport& usual) { audit_.set_audience(usual); }
   void note_cheat(Instant now) { audit_.note_cheat(now); }
   void set_credentials(const std::optional<ticket::PublicKeys>& keys, const ticket::SignedPass* own,
                        std::optional<EventTime> clock) {

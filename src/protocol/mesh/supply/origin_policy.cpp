@@ -83,8 +83,9 @@ Policy::Ruling OriginPolicy::rule_on(Instant now, const Neighbor& bidder, const 
     const Neighbor* root = neighbors_.find(place.neighbor);
     if (root == nullptr || standby_of(*root) != bidder.peer) continue;
     // The standby's word that its root has failed is worth one keepalive.
-    const bool silent =
-        root->path.liveness().silence(neighbors_.clock().now()) >= tuning::kKeepalive + tuning::kTick;
+    const Duration longest_gap =
+        (roots_[*root].pulses ? tuning::kTick + tuning::kPulse : tuning::kKeepalive) + tuning::kTick;
+    const bool silent = root->path.liveness().silence(neighbors_.clock().now()) >= longest_gap;
     if (!silent && place.order.bid != 0) continue;
     MIXCAST_TRACE("place.succeeded", {"lane", order.lane}, {"peer", bidder.peer}, {"root", root->peer});
     roots_[bidder].succeeded = now;

@@ -18,7 +18,10 @@ class OriginPolicy final : public Policy {
   void expect_rate(Rate rate) { expected_rate_ = rate; }
   // For an origin that replaces one that has failed: every root that comes now has lost its supplier.
   void expect_roots(Instant now) { roots_expected_ = now; }
-  void name_standby(const Neighbor& root, PeerId standby) { roots_[root].standby = standby; }
+  void name_standby(const Neighbor& root, const wire::Standby& standby) {
+    roots_[root].standby = standby.contact.id;
+    roots_[root].pulses = standby.pulses;
+  }
   [[nodiscard]] std::optional<PeerId> standby_of(const Neighbor& root) const { return roots_[root].standby; }
 
   void tick(std::span<const Auction> auctions) override;
@@ -35,6 +38,7 @@ class OriginPolicy final : public Policy {
  private:
   struct Root {
     std::optional<PeerId> standby;
+    bool pulses = false;
     Instant succeeded = kLongAgo;  // When it took another's place.
     Instant hurried = kLongAgo;    // When its past last went ahead of live packets.
   };

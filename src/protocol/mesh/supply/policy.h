@@ -30,6 +30,8 @@ class Policy {
     bool seeds = false;            // See Seeder.
     // A receiver gets its packets of a segment in a row, so that they share a key and a system call.
     bool trains = false;
+    // Those who have its normal places are the roots of large trees, and go first as feeders do.
+    bool feeds_roots = false;
   };
   // How many lanes the whole uplink could carry, with the fraction.
   struct Capacity {

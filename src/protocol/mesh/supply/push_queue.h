@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "base/ids.h"
 #include "protocol/mesh/neighbors/neighbor_id.h"
 #include "protocol/wire/messages.h"
@@ -8,7 +10,7 @@ namespace mixcast {
 
 // In order of priority.
 enum class SendClass : std::uint8_t {
-  kFeed,     // The same as kLive, for an edge's feeder. Its whole audience waits for these.
+  kFeed,     // The same as kLive, for an edge's feeder or roots. A whole audience waits for these.
   kLive,     // What standing orders are owed, and what replaces their losses.
   kRepair,   // What was ordered with a deadline.
   kBacklog,  // The past, for a joiner or a new standing order.
@@ -35,7 +37,8 @@ struct Push {
 // classes the earliest deadline goes first.
 class PushQueue {
  public:
-  explicit PushQueue(std::size_t capacity) : capacity_(capacity) {}
+  // It remembers the last `capacity` / 8 that have left, and more as far as they were queued within `memory`.
+  explicit PushQueue(std::size_t capacity, Duration memory = {}) : capacity_(capacity), memory_(memory) {}
 
   void add(const Push& push);
   // Skips what has waited so long that its receiver will have turned elsewhere.
@@ -52,10 +55,26 @@ class PushQueue {
   [[nodiscard]] std::vector<Push> take_lost(NeighborId neighbor, const wire::Missing& missing);
 
  private:
-  using Heap = std::vector<Push>;
+  // Those that come in their order, as all do that a busy edge releases, pass the heap by.
+  class Heap {
+   public:
+    void add(const Push& push);
+    [[nodiscard]] const Push& front() const { return run_leads() ? run_[taken_] : rest_.front(); }
+    Push pop();
+    [[nodiscard]] std::size_t size() const { return run_.size() - taken_ + rest_.size(); }
+    [[nodiscard]] bool empty() const { return size() == 0; }
+
+   private:
+    [[nodiscard]] bool run_leads() const;
+
+    std::vector<Push> run_;
+    std::size_t taken_ = 0;
+    std::vector<Push> rest_;
+  };
   struct Sent {
     Push push;
     std::optional<std::uint16_t> counter;
+    std::uint32_t since_last = 0;  // How many places back the one before it on its link is.
   };
 
   [[nodiscard]] Heap& heap(SendClass send_class) { return heaps_[static_cast<std::size_t>(send_class)]; }
@@ -64,10 +83,12 @@ class PushQueue {
   }
 
   std::size_t capacity_;
+  Duration memory_;
   std::size_t size_ = 0;
   std::array<Heap, 4> heaps_;
-  std::vector<Sent> sent_;  // A ring.
-  std::size_t sent_count_ = 0;
+  std::deque<Sent> sent_;
+  std::uint64_t sent_count_ = 0;
+  std::vector<std::uint64_t> last_sent_;  // By link: that count, just after its last push.
 };
 
 }  // namespace mixcast

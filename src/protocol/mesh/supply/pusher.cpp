@@ -13,6 +13,7 @@ constexpr Duration kRepairWait = 250ms;
 constexpr Duration kInvitationRest = 100ms;
 constexpr std::size_t kMaxWaiting = 256;
 constexpr int kMostWaitingOfOne = 32;  // If it asks for segments that we lack.
+constexpr int kMostHogs = 2;
 // Between a lane's packets that are let through at once, so that every receiver gets its first early.
 constexpr Duration kRoundSpacing = 4ms;
 // A successor's backlog adds to the origin's lag, and beyond this would make more segments late than it
@@ -25,20 +26,31 @@ constexpr Duration kOldestBacklog = 2s;
 constexpr int kLanesForTrains = 100 * wire::kLanes;
 
 constexpr std::size_t kPushesPerLink = 48;
+// A long round trip. A busy edge sends more in that time than a fixed number of pushes would hold.
+constexpr Duration kLossMemory = 300ms;
 // Beyond this, a push waits for the path's window with us, where it can still be dropped, and where it
 // neither holds up statuses nor is charged to the pacer.
 constexpr int kMostHeldBack = 4000;
 
-// By link, in any lane.
-std::vector<double> best_ranks(const Supplier& supplier) {
-  std::vector<double> ranks;
+// One receiver's places that cover a segment.
+struct Train {
+  double rank = 1;  // The best, in any lane.
+  std::array<const Auction::Place*, wire::kLanes> places{};
+};
+
+// In the order in which they leave.
+std::vector<Train> trains_of(const Supplier& supplier, SegmentId id) {
+  std::vector<Train> trains;
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     for (const Auction::Place& place : supplier.auction(lane).places()) {
-      ranks.resize(std::max<std::size_t>(ranks.size(), place.neighbor.link + 1), 1);
-      ranks[place.neighbor.link] = std::min(ranks[place.neighbor.link], place.rank);
+      trains.resize(std::max<std::size_t>(trains.size(), place.neighbor.link + 1));
+      Train& train = trains[place.neighbor.link];
+      train.rank = std::min(train.rank, place.rank);
+      if (place.order.lane == lane && place.order.covers(id)) train.places[lane] = &place;
     }
   }
-  return ranks;
+  std::ranges::stable_sort(trains, {}, &Train::rank);
+  return trains;
 }
 
 }  // namespace
@@ -48,7 +60,7 @@ Pusher::Pusher(Neighborhood& neighbors, const Store& store, const Supplier& supp
       store_(store),
       supplier_(supplier),
       policy_(policy),
-      queue_(neighbors.max_links() * kPushesPerLink),
+      queue_(neighbors.max_links() * kPushesPerLink, policy.terms.trains ? kLossMemory : 0ms),
       allowances_(neighbors.max_links()),
       seeder_(neighbors, store) {}
 
@@ -76,25 +88,38 @@ void Pusher::invite_roots(Instant now) {
 
 void Pusher::release(Instant now, HeldSegment& segment) {
   const SegmentId id = segment.header().id;
-  const std::vector<double> ranks = policy_.terms.trains && supplier_.booked() >= kLanesForTrains
-                                        ? best_ranks(supplier_)
-                                        : std::vector<double>{};
+  // What the place's lane has let through since the last time.
+  const auto push = [&](const Auction::Place& place, double rank, Duration spacing) {
+    const wire::Lane lane = place.order.lane;
+    const bool sealed = place.order.sealed;
+    // A root that only watches has nobody waiting behind it.
+    const bool is_root = policy_.terms.feeds_roots && place.standing == wire::Standing::kGranted &&
+                         place.order.bid > leaf_bid(INT_MAX);
+    const SendClass send_class =
+        is_root || supplier_.is_feeder(place.neighbor) ? SendClass::kFeed : SendClass::kLive;
+    Instant turn = now + from_ms(to_ms(policy_.terms.head_start) * rank);
+    const int gate = segment.gate(lane, sealed);
+    for (std::uint8_t index = segment.released(lane, sealed); index < gate; ++index, turn += spacing) {
+      if (place.order.lean && segment.is_spare(lane, index)) continue;
+      queue_.add({turn, now, segment.burst().total(), id, place.neighbor, lane, index, sealed, send_class,
+                  segment.holdup(lane, index)});
+    }
+  };
+  const bool in_trains = policy_.terms.trains && supplier_.booked() >= kLanesForTrains;
+  for (const Train& train : in_trains ? trains_of(supplier_, id) : std::vector<Train>{}) {
+    for (const Auction::Place* place : train.places) {
+      if (place != nullptr) push(*place, train.rank, 0ms);
+    }
+  }
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     for (const bool sealed : {false, true}) {
-      std::uint8_t& released = segment.released(lane, sealed);
-      for (int step = 0; released < segment.gate(lane, sealed); ++released, ++step) {
-        for (const Auction::Place& place : supplier_.auction(lane).places()) {
-          if (place.order.lane != lane || place.order.sealed != sealed || !place.order.covers(id)) continue;
-          if (place.order.lean && segment.is_spare(lane, released)) continue;
-          const Duration behind =
-              ranks.empty() ? from_ms(to_ms(policy_.terms.head_start) * place.rank) + step * kRoundSpacing
-                            : from_ms(to_ms(policy_.terms.head_start) * ranks[place.neighbor.link]);
-          const SendClass send_class =
-              supplier_.is_feeder(place.neighbor) ? SendClass::kFeed : SendClass::kLive;
-          queue_.add({now + behind, now, segment.burst().total(), id, place.neighbor, lane, released, sealed,
-                      send_class, segment.holdup(lane, released)});
-        }
+      const int gate = segment.gate(lane, sealed);
+      if (segment.released(lane, sealed) >= gate) continue;
+      for (const Auction::Place& place : supplier_.auction(lane).places()) {
+        if (!in_trains && place.order.lane == lane && place.order.sealed == sealed && place.order.covers(id))
+          push(place, place.rank, kRoundSpacing);
       }
+      segment.released(lane, sealed) = gate;
     }
   }
   serve_waiting(now, segment);
@@ -147,8 +172,10 @@ void Pusher::handle_repair(Instant now, const Neighbor& from, const wire::Repair
                       order.count <= std::min(pressing_room(now), kMostPressing) && is_on(Rule::kRescue);
   const bool greedy =
       segment == nullptr && std::ranges::count(waiting_, from.id, &Waiting::neighbor) >= kMostWaitingOfOne;
-  if (hopeless || needless || greedy || !(affordable || rescue) || waiting_.size() == kMaxWaiting ||
-      !allow_extras(now, from, order.count) || !neighbors_.take_seat(now, from, SeatUse::kRepair)) {
+  if (order.slack) allowances_[from].note_asked(now, order.count);
+  if (hopeless || needless || greedy || hogs_a_seat(now, from) || !(affordable || rescue) ||
+      waiting_.size() == kMaxWaiting || !allow_extras(now, from, order.count) ||
+      !neighbors_.take_seat(now, from, SeatUse::kRepair)) {
     neighbors_.post(from, wire::RepairRefusal{order.segment});
     return;
   }
@@ -156,6 +183,17 @@ void Pusher::handle_repair(Instant now, const Neighbor& from, const wire::Repair
   waiting_packets_ += order.count;
   waiting_.push_back({from.id, order, now});
   if (segment != nullptr) serve_waiting(now, *segment);
+}
+
+// We would be left without seats for our own repairs.
+bool Pusher::hogs_a_seat(Instant now, const Neighbor& asker) const {
+  const auto is_hog = [&](const Neighbor* each) {
+    return (each->served_lanes | each->ordered_lanes) == 0 && allowances_[*each].is_hog(now);
+  };
+  if (!is_hog(&asker) || neighbors_.seats().has_room(now, SeatUse::kBacklog)) return false;
+  return std::ranges::count_if(neighbors_.all(), [&](const Neighbor* other) {
+           return other != &asker && is_hog(other) && neighbors_.seats().held_by(now, other->id);
+         }) >= kMostHogs;
 }
 
 bool Pusher::seed(Instant now, const Neighbor& to, const HeldSegment& segment, int count) {
@@ -186,7 +224,8 @@ void Pusher::handle_missing(Instant now, const Neighbor& from, const wire::Missi
 
 std::optional<Push> Pusher::take(Instant now) {
   for (;;) {
-    const bool ahead = queue_.presses(now) && pressing_room(now) > 0;
+    const bool roots_wait = policy_.terms.feeds_roots && feeds();
+    const bool ahead = !roots_wait && queue_.presses(now) && pressing_room(now) > 0;
     auto push = queue_.take(now, ahead);
     if (!push) return std::nullopt;
     const Neighbor* to = neighbors_.find(push->neighbor);

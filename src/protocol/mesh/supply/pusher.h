@@ -33,6 +33,7 @@ class Pusher {
   void describe(Instant now, const Neighbor& to, wire::Offer& offer) const;
   // How long the next live packet has waited.
   [[nodiscard]] Duration lag(Instant now) const { return queue_.lag(now); }
+  [[nodiscard]] bool feeds() const { return queue_.size(SendClass::kFeed) > 0; }
   [[nodiscard]] bool idle() const { return queue_.empty(); }
 
  private:
@@ -43,6 +44,7 @@ class Pusher {
   };
 
   [[nodiscard]] bool is_excess(Instant now, const Neighbor& to, const Push& push) const;
+  [[nodiscard]] bool hogs_a_seat(Instant now, const Neighbor& asker) const;
   [[nodiscard]] Rate spare_rate() const;
   [[nodiscard]] int repair_room(Instant now, const Neighbor& to, bool has_deadline) const;
   [[nodiscard]] int pressing_room(Instant now) const;

@@ -14,9 +14,11 @@ namespace mixcast {
 // *Headroom.* A keyframe passes a lane at the pace of its fullest uplink, so it helps only if all hosts book
 // less at once. That makes the trees deeper, so the headroom follows the length of the stream's bursts.
 //
-// *Spares.* A spare packet hides one loss, or one broken lane, without a round trip. It goes to the segments
-// that can least afford one: a keyframe and those that queue behind it. It also lengthens that queue, so a
-// stream with long bursts gets none. Nor does an audience on jittery lines, whose lateness is no loss.
+// *Hedging.* Relays bridge late lanes, and viewers order repairs early. Only the lab's `--spares` adds
+// spares too. A spare packet hides one loss, or one broken lane, without a round trip. It goes to the
+// segments that can least afford one: a keyframe and those that queue behind it. It also lengthens that
+// queue, so a stream with long bursts gets none. Nor does an audience on jittery lines, whose lateness is no
+// loss.
 class Surplus {
  public:
   // For each segment. `lanes` is what all lanes together take of an uplink.

@@ -13,6 +13,10 @@ bool takes_padding(Instant now, const Seats& seats, const Neighbor& neighbor) {
 }  // namespace
 
 std::optional<Transmit> Prober::poll_ping(Instant now, ByteSpan buffer) {
+  while (const auto called = neighbors_.roll_call().poll()) {
+    if (const Neighbor* to = neighbors_.find(*called))
+      return send(now, *to, {.ping = RollCall::kPing}, buffer);
+  }
   if (uplink_.estimator().probe_due(now)) start(now);
   while (const auto ping = uplink_.estimator().poll_ping(now)) {
     const Neighbor* to = neighbors_.find(ping->to);
@@ -58,7 +62,8 @@ void Prober::start(Instant now) {
 
 Transmit Prober::send(Instant now, const Neighbor& to, wire::Probe probe, ByteSpan buffer) {
   Writer out = Neighborhood::begin(now, buffer);
-  if (!probe.ping) probe.padding = out.room() - wire::kProbeOverhead;
+  if (!probe.ping)
+    probe.padding = out.room() - wire::kProbeOverhead - (kMaxDatagram - to.traits.largest_datagram);
   wire::write(out, probe);
   return probe.ping ? neighbors_.finish(now, to, buffer, out) : neighbors_.finish_bulk(now, to, buffer, out);
 }

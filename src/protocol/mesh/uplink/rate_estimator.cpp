@@ -24,6 +24,8 @@ constexpr Duration kShortQueue = 4ms;
 constexpr double kContested = 0.05;
 // A line that delivers less than this share of what we send is overloaded.
 constexpr double kKeptUp = 0.9;
+// Time for a pause, the probes after it, and the readings of the next queue.
+constexpr Duration kRelapse = 2s;
 // The share of the line that we use if its buffer is known to be short.
 constexpr double kShareIfShort = 0.85;
 
@@ -33,9 +35,7 @@ struct Yield {
   double share;
   Duration hold;
 };
-constexpr Yield yield_for(bool short_buffer) {
-  return short_buffer ? Yield{0.125, 5s} : Yield{1.0 / 3, 1500ms};
-}
+constexpr Yield yield_for(bool short_buffer) { return short_buffer ? Yield{0.125, 5s} : Yield{0.25, 1500ms}; }
 
 }  // namespace
 
@@ -110,6 +110,7 @@ std::optional<Instant> RateEstimator::note_reading(Instant now, const QueueGauge
     const bool overflows = rate_ > Rate{} && state_ != State::kYielding && gauge.loss() > kContested &&
                            reading.loss > 0 && threshold(gauge) < kQueue;
     if (!overflows) note_no_queue(reading.sent);
+    if (state_ == State::kClear) calm_jitter_ = gauge.jitter();
     return std::nullopt;
   }
   queued_at_ = reading.sent;
@@ -119,6 +120,7 @@ std::optional<Instant> RateEstimator::note_reading(Instant now, const QueueGauge
     yield(episode->short_buffer);
     return std::nullopt;
   }
+  if (reading.sent - std::exchange(cut_at_, reading.sent) < kRelapse) yield(episode->short_buffer);
   cut(*episode);
   // A buffer that overflows holds no more than it did.
   if (reading.loss > 1 - kKeptUp) return now + reading.queue;
@@ -175,7 +177,9 @@ Rate RateEstimator::ceiling() const {
 }
 
 Duration RateEstimator::threshold(const QueueGauge& gauge) const {
-  const Duration usual = kQueue + 2 * gauge.jitter();
+  // The swings of a fight pass for jitter, and would hide the small queue that BBR keeps afterwards.
+  const Duration noise = state_ == State::kYielding ? std::min(gauge.jitter(), calm_jitter_) : gauge.jitter();
+  const Duration usual = kQueue + 2 * noise;
   // With more jitter than a short buffer makes, the loss is a radio's, and its noise would pass for the
   // queue.
   const bool overflowing = gauge.overflowing() && gauge.jitter() < kQueue / 3;

@@ -24,6 +24,9 @@ namespace mixcast {
 //      |    pause until it has drained      |       only a share of the line              |
 //      +------------ no queue --------------+---------------- none for a while -----------+
 //
+// TCP's window waits for a burst, so the probe after a cut finds far more than the line has to spare. If the
+// queue then grows again at once, that is another program too.
+//
 // A queue that shrinks is what a hiccup leaves behind, and changes nothing. Nor does loss alone, which a
 // radio causes too. But heavy loss may be a short buffer that overflows, so then a very short queue counts.
 //
@@ -86,6 +89,8 @@ class RateEstimator {
   State state_ = State::kClear;
   std::optional<QueueGauge::Reading> anchor_;  // The first of the readings in a row that found a queue.
   Instant queued_at_ = kLongAgo;
+  Instant cut_at_ = kLongAgo;
+  Duration calm_jitter_{};     // As of the last reading on a clear line.
   bool short_buffer_ = false;  // Whether that is what we are yielding to.
 };
 

@@ -22,6 +22,7 @@ constexpr int kFewestVoters = 3;
 constexpr std::size_t kQuorum = 5;
 constexpr Duration kLongestPause = 200ms;
 constexpr double kHeadroom = 0.95;
+constexpr double kLeastOfMean = 2.0 / 3;
 // A path that has shown no queue and little loss for this long is a witness of what was sent meanwhile.
 constexpr Duration kCalm = 2s;
 constexpr double kLightLoss = 0.15;
@@ -93,8 +94,11 @@ std::optional<Duration> ServerRate::tick(Instant now) {
   std::ranges::sort(votes);
   const auto [median, pause] = votes[voters / 2];
   if (median < proven_) return std::nullopt;
-  // A full buffer drops unevenly, so that most votes are too high.
-  cut(now, std::max({votes[voters / 6].first, median * 0.4, proven_}));
+  // A full buffer drops unevenly, so that most votes are too high. But what one path loses another gains, so
+  // the mean is far nearer to the line than the votes of those that lose nearly all.
+  Rate mean;
+  for (const auto& vote : votes) mean.bits_per_second += vote.first.bits_per_second / std::ssize(votes);
+  cut(now, std::max({votes[voters / 6].first, mean * kLeastOfMean, proven_}));
   MIXCAST_TRACE("uplink.cut", {"rate_kbps", rate_}, {"pause_ms", pause});
   return pause;
 }

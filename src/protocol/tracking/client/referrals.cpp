@@ -13,7 +13,7 @@ constexpr Duration kListLifetime = 1min;
 constexpr Duration kDoubt = 5s;
 
 void TrackerClient::follow_referral(Instant now, TrackerSession& from, const Referral& referral) {
-  if (homing_ && homing_->is_moving(now)) return;
+  if ((homing_ && homing_->is_moving(now)) || referral.shard == from.address()) return;
   if (!referrals_) referrals_ = std::make_unique<Referrals>();
   referrals_->seen_by_referrer = from.seen_as();
   if (!homing_) {
@@ -67,10 +67,21 @@ void TrackerClient::note_shard(const Address& shard, const Reply& reply) {
   if (referrals_->shard != shard) MIXCAST_TRACE("shard.joined", {"address", shard});
   referrals_->edge = Contact{shard, *reply.shard_relay};
   referrals_->shard = shard;
+  referrals_->in_house = reply.in_house;
   if (backup() && backup()->address() == shard) referrals_->backup.reset();
   if (reply.backup && (!backup() || backup()->address() != reply.backup))
     referrals_->backup.emplace(*reply.backup, static_cast<std::uint32_t>(random_.next()));
   if (homing_) homing_->note_shard(shard, backup() ? std::optional{backup()->address()} : std::nullopt);
+}
+
+// The shard that we have left would count us for some more heartbeats. It is told only once another tracker
+// has admitted us, since we may yet be sent back to it.
+void TrackerClient::note_membership(Instant now, const Address& tracker, bool is_shard) {
+  if (sessions_.size() != 1 || sessions_.front().address() != tracker || !sessions_.front().admitted())
+    return;
+  const auto old = std::exchange(referrals_->membership, std::nullopt);
+  if (old && old->address() != tracker && now < old->seated_until()) own_extras().goodbyes.push_back(*old);
+  if (is_shard) referrals_->membership = sessions_.front();
 }
 
 void TrackerClient::note_home(Instant now, const Address& tracker, const Reply& reply) {
@@ -80,6 +91,7 @@ void TrackerClient::note_home(Instant now, const Address& tracker, const Reply& 
     referrals_->doubted_until = kLongAgo;
   }
   if (!referrals_ || (homing_ && homing_->is_moving(now))) return;
+  note_membership(now, tracker, reply.shard_relay.has_value());
   if (reply.shard_relay) {
     note_shard(tracker, reply);
     if (const auto before = reply.seen_as ? std::exchange(referrals_->seen_by_referrer, {}) : std::nullopt)

@@ -50,6 +50,7 @@ Request TrackerClient::request_for(Instant now, TrackerSession& session) {
                   .mapped_port = mapped_port(),
                   .presence = presence_,
                   .sought = sought_};
+  request.lan_port = lan_port_;
   request.start = extras().start;
   request.viewing = extras().viewing;
   if (beacon_ && session.has_cookie() && (session.lacks_clock() || session.edition() < edition())) {

@@ -80,6 +80,7 @@ void TrackerClient::set_presence(const Presence& presence) {
   const bool began = plays || alarms || (presence.receiving && !presence_.receiving);
   const bool changed = began || presence.receiving != presence_.receiving ||
                        presence.shed != presence_.shed ||
+                       (presence.from_lan == Rate{}) != (presence_.from_lan == Rate{}) ||
                        presence.reports_elsewhere != presence_.reports_elsewhere ||
                        presence.ladder.watched != presence_.ladder.watched ||
                        (presence.spare_lanes > 0) != (presence_.spare_lanes > 0);
@@ -198,6 +199,18 @@ std::optional<Transmit> TrackerClient::poll_transmit(Instant now, ByteSpan buffe
     statements_.pop_back();
     return Transmit{.to = to, .size = encode(channel_, statement, buffer)};
   }
+  if (!extras().hails.empty()) {
+    const auto [to, hail] = extras_->hails.back();
+    extras_->hails.pop_back();
+    return Transmit{.to = to, .size = encode(channel_, hail, buffer)};
+  }
+  if (!extras().goodbyes.empty()) {
+    TrackerSession session = extras_->goodbyes.back();
+    extras_->goodbyes.pop_back();
+    Request request = request_for(now, session);
+    request.leaving = true;
+    return Transmit{.to = session.address(), .size = encode(channel_, request, buffer)};
+  }
   if (const auto request = backup() ? backup()->poll_request(now) : std::nullopt)
     return Transmit{.to = backup()->address(), .size = encode(channel_, *request, buffer)};
   if (now < next_wakeup_) return std::nullopt;
@@ -277,6 +290,7 @@ bool TrackerClient::handle_message(Instant now, const Datagram& datagram, Messag
     by_origin ? check_origin(now) : note_knock(now, datagram.from);
     return true;
   }
+  if (const auto* hail = std::get_if<Hail>(&message)) return handle_hail(datagram.from, *hail);
   const auto session = std::ranges::find(sessions_, datagram.from, &TrackerSession::address);
   auto* reply = std::get_if<Reply>(&message);
   if (reply && backup() && backup()->handle_reply(datagram.from, *reply)) return true;
@@ -331,6 +345,7 @@ bool TrackerClient::handle_reply(Instant now, Instant arrived, TrackerSession& s
     own_extras().level_run = run_of(edition());
     if (replaces(*reply.level, level())) own_extras().level = *reply.level;
   }
+  if (reply.proven || reply.has_crowd) has_crowd_ = reply.has_crowd;
   if (reply.proven) net_closed_ = reply.net_closed;
   if (reply.proven && reply.edition < edition()) session.report_soon();
   if (reply.batch && clock_.known()) take_batch(now, session.address(), reply);
@@ -393,6 +408,7 @@ void TrackerClient::take_batch(Instant now, const Address& tracker, Reply& reply
     joined_ = true;
   }
   if (!reply.proven) return;
+  hail(reply.batch->hails);
   wanting_ = !joined_;
   asks_ = 0;
   echo_asks_ = false;

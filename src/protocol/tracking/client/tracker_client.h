@@ -24,6 +24,7 @@ struct Candidates {
   std::vector<Contact> contacts;
   Address tracker;
   Rung rung = kWholeStream;
+  bool in_lan = false;  // It has answered a Hail.
 };
 // A host that is about to dial us.
 struct Introduction {
@@ -52,6 +53,8 @@ class TrackerClient {
     own_extras().viewing = viewing;
   }
   void set_http_viewers(int count) { presence_.http_viewers = count; }
+  // That of our own socket, at which viewers in our LAN may hail us.
+  void set_lan_port(std::uint16_t port) { lan_port_ = port; }
   // The outer end of the port that the home's router has opened for us, if any.
   void set_mapping(const std::optional<Address>& outer);
   // Only a browser calls this, and from the start. Each of its channels has a port of its own, so the
@@ -126,6 +129,7 @@ class TrackerClient {
   // Whether a tracker has found no room for our `net_rate` under the organizer's cap.
   [[nodiscard]] bool net_closed() const { return net_closed_; }
   [[nodiscard]] Reach reach() const;
+  [[nodiscard]] std::optional<Whereabouts> place() const;
   [[nodiscard]] Duration last_round_trip() const { return last_round_trip_; }
   // When the request for candidates before the latest one left, if no answer followed it. Otherwise kNever.
   [[nodiscard]] Instant last_unanswered() const { return last_unanswered_; }
@@ -153,6 +157,8 @@ class TrackerClient {
     std::optional<std::string> version_mismatch;
     Duration start{};
     Viewing viewing;
+    std::vector<std::pair<Address, tracking::Hail>> hails;  // To be sent.
+    std::vector<tracking::TrackerSession> goodbyes;         // Likewise.
   };
   struct Receipts {
     Receipt highest;
@@ -162,11 +168,13 @@ class TrackerClient {
     std::vector<tracking::TrackerSession> entry;  // With the link's trackers, as they were at the first.
     std::optional<Address> shard;
     std::optional<Contact> edge;
+    std::optional<tracking::TrackerSession> membership;  // With the shard that last admitted us.
     std::optional<tracking::BackupShard> backup;
     std::optional<Address> seen_by_referrer;
     bool seen_at_other_ports = false;  // By the referrer and the shard.
     std::optional<EventTime> vouched;  // When the origin or a tracker of the link last spoke for the shard.
     Instant doubted_until = kLongAgo;
+    bool in_house = false;  // `edge` is.
 
     [[nodiscard]] bool is_entry(const Address& tracker) const {
       if (entry.empty()) return tracker != shard;  // Its page has led it to the shard.
@@ -181,6 +189,7 @@ class TrackerClient {
     return referrals_ && referrals_->backup ? &*referrals_->backup : nullptr;
   }
   void note_shard(const Address& shard, const Reply& reply);
+  void note_membership(Instant now, const Address& tracker, bool is_shard);
   void note_home(Instant now, const Address& tracker, const Reply& reply);
   [[nodiscard]] bool handle_message(Instant now, const Datagram& datagram, tracking::Message& message);
   [[nodiscard]] bool handle_reply(Instant now, Instant arrived, tracking::TrackerSession& session,
@@ -189,6 +198,8 @@ class TrackerClient {
   void learn_event(Instant sent, Instant arrived, const Reply& reply);
   void note_new_run(const Beacon& beacon);
   void take_batch(Instant now, const Address& tracker, Reply& reply);
+  void hail(const std::vector<Contact>& hosts);
+  [[nodiscard]] bool handle_hail(const Address& from, const tracking::Hail& hail);
   void note_knock(Instant now, const Address& from);
   void note_version(const Datagram& datagram);
   [[nodiscard]] std::optional<std::uint16_t> mapped_port() const;
@@ -218,7 +229,6 @@ class TrackerClient {
   std::unique_ptr<tracking::Homing> homing_;  // In a browser that has a choice, and at an edge.
   std::unique_ptr<Referrals> referrals_;
   Presence presence_;
-  Rung sought_ = kWholeStream;
   tracking::NatDetector nat_;
   std::optional<Address> mapping_;
   std::optional<Address> origin_;
@@ -243,11 +253,14 @@ class TrackerClient {
   Instant patience_ends_;
   bool wanting_ : 1 = true;
   bool echo_asks_ : 1 = false;  // The echo of some tracker's cookie is asking for them.
-  bool joined_ = false;         // We have had candidates.
-  bool leaving_ = false;
+  bool joined_ : 1 = false;     // We have had candidates.
+  bool leaving_ : 1 = false;
+  bool beside_origin_ : 1 = true;
+  bool net_closed_ : 1 = false;
+  bool has_crowd_ : 1 = false;
   bool asking_origin_ = false;
-  bool beside_origin_ = true;
-  bool net_closed_ = false;
+  Rung sought_ = kWholeStream;
+  std::uint16_t lan_port_ = 0;
   std::optional<bool> reaches_browsers_;
 
   std::vector<TrackerNews> news_;

@@ -81,6 +81,7 @@ TO_PAGE(create) void create(double began, bool has_edges) {
   offers = new Offers;
 }
 TO_PAGE(addEdge) bool add_edge() { return supply->add_edge(); }
+TO_PAGE(preferEdge) void prefer_edge(EdgeId edge) { supply->prefer_edge(now(), edge); }
 TO_PAGE(noteEventHasEdges) void note_event_has_edges() { supply->note_event_has_edges(); }
 // The input is the rung's name, or empty.
 TO_PAGE(setWish) void set_wish(std::size_t size, double max_height, bool hidden) {
@@ -92,10 +93,11 @@ TO_PAGE(stop) void stop() { supply->stop(now()); }
 TO_PAGE(steer)
 Supply::Verdict steer(MeshStatus::State state, double unheard, Rung ceiling, bool connected,
                       bool has_neighbors, bool plays_streamed, bool is_stuck, bool line_is_full,
-                      bool edge_is_lost) {
+                      bool edge_is_lost, double in_hand, double needs) {
   const Instant at = now();
   return supply->steer(at, {state, unheard < 1e12 ? at - span_of(unheard) : kLongAgo, ceiling, connected,
-                            has_neighbors, plays_streamed, is_stuck, line_is_full, edge_is_lost});
+                            has_neighbors, plays_streamed, is_stuck, line_is_full, edge_is_lost,
+                            span_of(in_hand), static_cast<SegmentId>(bounded(needs, 0x1p53))});
 }
 TO_PAGE(handleWakeup) void handle_wakeup() { supply->handle_wakeup(now()); }
 TO_PAGE(nextWakeup) double next_wakeup() { return to_ms(supply->next_wakeup().time_since_epoch()); }

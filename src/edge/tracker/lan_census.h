@@ -1,0 +1,52 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "protocol/tracking/messages.h"
+
+namespace mixcast::tracking {
+
+// What a roster knows of the LANs behind its members' addresses. A site has one if members there say that
+// they get video from each other.
+class LanCensus {
+ public:
+  // One household behind a carrier's address does not make all of it a LAN.
+  static bool is_lan(int fed, int members) { return members > 1 && 4 * fed >= members; }
+
+  // With a sign of 1 as a member's report is entered, and -1 as it is taken out.
+  void count(const Address& member, const Presence& presence, int sign);
+  // For one that shares its site with others, and has upload.
+  void note_giver(const Address& member);
+  void forget(const Address& site) { givers_.erase(site); }
+
+  // The last few that were heard at that member's site.
+  [[nodiscard]] std::vector<Address> givers_near(const Address& member) const;
+  // How many there get video from their LAN.
+  [[nodiscard]] int fed_near(const Address& member) const;
+  [[nodiscard]] Rate saved() const { return saved_; }
+  // The largest. `members_at` counts all of a site's.
+  [[nodiscard]] std::vector<LanReport> reports(const std::function<int(const Address&)>& members_at) const;
+
+ private:
+  struct Sum {
+    int fed = 0;
+    Rate saved;
+  };
+
+  std::map<Address, Sum> lans_;  // By site, as the next.
+  std::map<Address, std::vector<Address>> givers_;
+  Rate saved_;
+};
+
+// Puts the largest first, and keeps as many as a message holds.
+void keep_largest(std::vector<LanReport>& lans);
+
+// One site's viewers, in all meshes.
+struct SiteFigures {
+  std::string name;  // That of its in-house edge, or a tag that does not tell its address.
+  int viewers = 0;
+  Rate saved;  // What they get without it crossing their line.
+};
+
+}  // namespace mixcast::tracking
