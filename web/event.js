@@ -1,6 +1,6 @@
 // What the page's own site says about the event. Nothing that a fan reads comes from the link, which anyone can edit.
 
-const PROTOCOL = 7; // As kProtocolVersion.
+const PROTOCOL = 8; // As kProtocolVersion.
 const LEAST_PERIOD_MS = 5000;
 const PERIOD_A_VIEWER_MS = 50; // So the whole audience asks one site at most twenty times a second.
 const EDGES_PERIOD_MS = 30_000; // Edges grow with the audience, so with them no page has to wait longer.

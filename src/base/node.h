@@ -13,7 +13,7 @@ namespace mixcast {
 inline constexpr std::size_t kMaxDatagram = 1452;
 
 // Hosts of different versions do not mix. tests/wire/golden_test.cpp says when to raise it.
-inline constexpr std::uint8_t kProtocolVersion = 7;
+inline constexpr std::uint8_t kProtocolVersion = 8;
 
 // A datagram's first byte tells which protocol it belongs to. STUN and DTLS have theirs from RFC 7983.
 //
