@@ -8,8 +8,10 @@ JOBS ?= $(shell tools/jobs)
 FUZZ_SECONDS ?= 60
 CTEST = ctest -j $(JOBS) --output-on-failure --no-tests=error --test-dir
 REALTIME = tests/ctest/pools > $(1)/pools.json && $(CTEST) $(1) --resource-spec-file $(abspath $(1))/pools.json -L realtime
+TESTED = $(BUILD) $(if $(FULL),$(BUILD)-sanitize)
 SOURCES = $(shell find $(wildcard src lab tests bench fuzz) -name '*.cpp' -o -name '*.h')
 
+.PHONY: virtual-stage realtime-stage fuzz-check fuzz-corpus simulate-bad-days
 .PHONY: check virtual-tests sanitized-tests sanitized-virtual-tests simulate-large simulate-arena simulate-saved simulate-known
 .PHONY: all wasm packages tests test simulate sanitize audit siege fuzzers fuzz bench compare demo package test-package format format-check lint tidy clean
 
@@ -32,16 +34,23 @@ tests: all
 	@tools/install-packages test
 	nice cmake --build $(BUILD) -j $(JOBS) --target tests
 
-# Every test. Those on virtual time share the machine with each other and with the compilers. Then the real-time tests
-# have it to themselves (tests/ctest). FULL=1 adds lint, the saved simulations, the sanitizers and the fuzzers.
-# The large simulation's threads wait for each other, so all that runs beside it is `nice`.
-# An origin publishes only what it has synced, so the compilers' output is flushed before the real-time tests.
+# Every test. FULL=1 adds the format, lint, the saved simulations, the sanitizers and the fuzzers.
+# A stage runs even if an earlier one has failed, so that one run shows every fault.
 test:
-	@tools/install-packages build wasm test package $(if $(FULL),fuzz tidy)
-	$(MAKE) -j -O virtual-tests $(if $(FULL),sanitized-virtual-tests simulate fuzzers lint)
-	$(if $(FULL),fuzz/run $(BUILD)-fuzz 10 $(JOBS))
+	@tools/install-packages build wasm test package $(if $(FULL),format fuzz tidy)
+	$(MAKE) -k -j1 $(if $(FULL),format-check) virtual-stage $(if $(FULL),fuzz-check) realtime-stage
+
+# Tests on virtual time share the machine with each other and with the compilers.
+# The large simulation's threads wait for each other, so all that runs beside it is `nice`.
+virtual-stage:
+	$(MAKE) -k -j -O virtual-tests $(if $(FULL),sanitized-virtual-tests simulate fuzzers lint)
+
+# Real-time tests have the machine to themselves (tests/ctest).
+# An origin publishes only what it has synced, so the compilers' output is flushed first.
+realtime-stage:
+	@for build in $(TESTED); do tools/npm-install tests/product $$build/product > /dev/null; done
 	@mkdir -p $(BUILD)/realtime
-	@echo 'subdirs("$(abspath $(BUILD))" $(if $(FULL),"$(abspath $(BUILD))-sanitize"))' > $(BUILD)/realtime/CTestTestfile.cmake
+	@echo 'subdirs($(foreach build,$(TESTED),"$(abspath $(build))"))' > $(BUILD)/realtime/CTestTestfile.cmake
 	sync
 	$(call REALTIME,$(BUILD)/realtime) -LE long
 
@@ -111,7 +120,15 @@ fuzzers: | packages
 	nice cmake --build $(BUILD)-fuzz -j $(JOBS) --target fuzzers
 
 fuzz: fuzzers
-	fuzz/run $(BUILD)-fuzz $(FUZZ_SECONDS) $(JOBS)
+	fuzz/run $(BUILD)-fuzz $(JOBS) $(FUZZ_SECONDS)
+
+# The search that CI makes. The same src and fuzz give the same one.
+fuzz-check: fuzzers
+	fuzz/run $(BUILD)-fuzz $(JOBS)
+
+# Adds to fuzz/corpus what the searches have found.
+fuzz-corpus: fuzzers
+	fuzz/keep $(BUILD)-fuzz $(JOBS)
 
 bench: all
 	cmake --build $(BUILD) -j $(JOBS) --target benchmarks

@@ -10,19 +10,18 @@ foreach(area IN ITEMS @areas@)
   list(APPEND tests ${${area}_tests_TESTS})
 endforeach()
 
-# The slots of a pool that a real-time test takes: about twice the cores that it uses on average. The first match counts.
+# How many of its pool's eight slots a real-time test takes. The first match counts.
 function(cores_of name result)
   set(cores 0)
-  if(name MATCHES "^lab.ProcessMode.ASmallMesh|^system.*SharedUplink|^product.(strangers|watch_page|page_ladder_faults|page_menus|ladder_inputs|carry)$")
-    set(cores 3)  # A shaped mesh or line; seven attackers beside an event; several browsers; six events at once.
-  elseif(name IN_LIST browser_scripts OR name MATCHES "^lab.(ProcessMode|Machines)"
-         OR name MATCHES "^product.(audience_figures|demo|relay|safety_net|transcoder|last_pictures|api_standby|two_server_encoder)$")
+  if(name IN_LIST browser_scripts OR name MATCHES "^lab.(ProcessMode|Machines)|^system.*SharedUplink"
+     OR name MATCHES "^product.(strangers|ladder_inputs|api_standby|demo|safety_net)$")
+    set(cores 8)  # Browsers; a shaped mesh or line; seven attackers beside an event; many events at once.
+  elseif(name MATCHES "^product.(audience_figures|relay|transcoder|last_pictures|two_server_encoder)$"
+         OR (prefix AND name MATCHES "^product\\."))
+    set(cores 4)
+  elseif(name MATCHES "^(product|system|http|ingest|net|os|past|roles)\\.|^lab.(Feeder|Spawn|Tunnel)|^archive.Queueing"
+         OR name MATCHES "^standby.(Etcd|HandoverRequest|Links|StandbyGauge|DiskWatch)")
     set(cores 2)
-  elseif(name MATCHES "^(product|system)\\.")
-    set(cores 1)
-  elseif(name MATCHES "^(http|ingest|net|os|roles)\\.|^standby.(Etcd|HandoverRequest|Links|StandbyGauge|DiskWatch)"
-         OR name MATCHES "^lab.(Feeder|Spawn)|^archive.Queueing")
-    set(cores 1)
   endif()
   set(${result} ${cores} PARENT_SCOPE)
 endfunction()
@@ -57,26 +56,24 @@ foreach(test IN LISTS tests)
     set_tests_properties("${test}" PROPERTIES TIMEOUT 2400)
   endif()
 
-  # CI keeps folders in memory. These meet a real fsync.
-  if(name MATCHES "^product.(standby|two_server_encoder|received_input|export)$|^system.OriginRestart")
-    set_tests_properties("${test}" PROPERTIES ENVIRONMENT_MODIFICATION TMPDIR=set:/var/tmp)
-  endif()
-
-  # The widest and the longest start first.
-  if(name MATCHES "^product.(${longest_scripts})$")
-    set_tests_properties("${test}" PROPERTIES COST 1000)
-  elseif(name MATCHES "^product\\." OR cores GREATER 1)
+  # The widest start first, and the longest among equals.
+  if(cores)
     math(EXPR cost "100 * ${cores}")
+    if(name MATCHES "^product.(${longest_scripts})$")
+      math(EXPR cost "${cost} + 90")
+    elseif(name MATCHES "^product\\.")
+      math(EXPR cost "${cost} + 50")
+    endif()
     set_tests_properties("${test}" PROPERTIES COST ${cost})
-  elseif(name MATCHES "${longest_stories}|^stories.shuffle|FullEdge.LetsNoViewerSkip")
+  elseif(name MATCHES "${longest_stories}|^stories.shuffle|FullEdge")
     set_tests_properties("${test}" PROPERTIES COST 30)
   elseif(name MATCHES "^stories\\.|^standby.Failover")
     set_tests_properties("${test}" PROPERTIES COST 10)
   endif()
 
-  # These allow no lost picture, and no hole of 20 ms in the audio. A shared host takes cores from a machine that is busy.
-  if(name MATCHES "^product.(page_ladder_.*|page_menus)$")
-    set_tests_properties("${test}" PROPERTIES RUN_SERIAL TRUE COST 2000)
+  # CI keeps folders in memory. These meet a real fsync, one after another, so they begin at once.
+  if(name MATCHES "^product.(standby|two_server_encoder|received_input|export)$|^system.OriginRestart")
+    set_tests_properties("${test}" PROPERTIES ENVIRONMENT_MODIFICATION TMPDIR=set:/var/tmp RESOURCE_LOCK disk COST 1000)
   endif()
 
   # Of the random failovers, the first two batches in twelve stay.
