@@ -23,14 +23,6 @@ const story = (name, body) =>
 const start = async (pair, index) => new Api((await pair.start(index, "--no-port-mapping")).control);
 const untilStored = (api, page) => until("etcd takes it", () => api.ok("PATCH", "page", page));
 
-// A starved etcd may not answer in time. Only then is a change repeated, and only once.
-async function confirmed(api, ...request) {
-  const { status, body } = await api.ask(...request);
-  if (status === 200) return body;
-  assert.match(body.error.message, /no answer in time/);
-  return api.ok(...request);
-}
-
 describe("a pair", { concurrency: true }, () => {
   story("the standby goes on with what the primary confirmed last", async (show, pair) => {
     await show.makeClip("clip.ts", 60);
@@ -40,10 +32,10 @@ describe("a pair", { concurrency: true }, () => {
     const [primary, standby] = await pair.settled();
     const [first, second] = [apis[primary.index], apis[standby.index]];
     const receiver = await Receiver.start(show, first);
-    await confirmed(first, "PUT", "poster", POSTER);
-    await confirmed(first, "PUT", "stream-key", { key: KEY });
-    await Promise.all([confirmed(first, "PATCH", "page", { title: "The final" }), confirmed(second, "PATCH", "page", { starts_at: "2099-01-01T00:00Z" })]);
-    const page = await confirmed(first, "PATCH", "page", { title: "The final, 1:0" });
+    await first.ok("PUT", "poster", POSTER);
+    await first.ok("PUT", "stream-key", { key: KEY });
+    await Promise.all([first.ok("PATCH", "page", { title: "The final" }), second.ok("PATCH", "page", { starts_at: "2099-01-01T00:00Z" })]);
+    const page = await first.ok("PATCH", "page", { title: "The final, 1:0" });
     await primary.stop("SIGKILL");
 
     await until("the standby tells that it is on air", () => receiver.messages().some(({ type, data }) => type === "event.on_air" && data.server === `${pair.hosts[standby.index]}:7700`));
@@ -146,7 +138,7 @@ describe("a pair", { concurrency: true }, () => {
   story("without etcd nothing is confirmed, and an etcd that comes back empty is filled again", async (show, pair) => {
     const first = await start(pair, 0);
     await untilStored(first, { title: "Confirmed" });
-    await confirmed(first, "PUT", "poster", PNG);
+    await first.ok("PUT", "poster", PNG);
     await pair.etcd.stop("SIGKILL");
     assert.equal(await first.refusal("PATCH", "page", { title: "Refused" }), "etcd_unavailable");
     const second = await start(pair, 1);
