@@ -44,7 +44,7 @@ await Show.of(async (show) => {
   await Promise.all([churn(), (async () => { while (steps.length < STEPS) steps.push(await day.measure(office, WATCH_MS / STEPS)); })()]);
   const end = Date.now();
   console.log(await whole, "in each 5 s:", steps.map(({ copiesIn }) => copiesIn.toFixed(1)).join(" "));
-  const { all, sites } = await day.report();
-  console.log({ on_time: all.on_time, stalls: all.stalls, sites });
+  const { all } = await day.report();
+  console.log({ on_time: all.on_time, stalls: all.stalls });
   console.log((await Promise.all(fans.slice(failing).map((fan) => Promise.resolve(fan.judge(end)).catch(({ message }) => message)))).join(" "));
 });

@@ -69,14 +69,6 @@ function showCharts(parts, times) {
   }
 }
 
-/** @param {Part[]} sites */
-function showSites(sites) {
-  /** @param {Part} site */
-  const cellsOf = (site) => [site.name, count(site.peak_viewers), count(Math.round(site.viewer_s / 60)), volume(site.saved_bytes)].map((text) => element("td", text));
-  place("offices").hidden = sites.length === 0;
-  place("sites").replaceChildren(...sites.toSorted((a, b) => b.saved_bytes - a.saved_bytes).map((site) => element("tr", ...cellsOf(site))));
-}
-
 function render() {
   if (!report) return;
   /** @type {Part[]} */
@@ -84,7 +76,6 @@ function render() {
   // Of many, the charts have those that stalled most.
   const worst = parts.toSorted((a, b) => b.stalled_s - a.stalled_s).slice(0, COLORS.length);
   showTotals(report.all);
-  showSites(report.sites ?? []);
   place("parts").replaceChildren(...parts.map(rowOf));
   showCharts(parts.filter((part) => worst.includes(part)), report.time_s);
 }

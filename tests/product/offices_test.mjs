@@ -48,7 +48,6 @@ test("viewers find their in-house edge by themselves, and go outside when it die
     const stream = await fetch(`http://${outside.ip}:8080/stream/${show.link.slice(-64)}?inside=1`);
     const toStranger = [Buffer.from((await stream.body.getReader().read()).value), await (await fetch(new URL(`${show.link.slice(-64)}/event.json`, show.page))).text()];
     assert.doesNotMatch(toStranger.join(), /192\.168\./);
-    await until("the report has the saving", async () => (await day.report()).sites.find(({ name }) => name === "paris-office").saved_bytes > 0);
 
     await inHouse.stop("SIGKILL");
     await until("the page has its stream from outside", () => !streamsFromBox());
@@ -67,7 +66,6 @@ test("native viewers meet in their LAN without a box, and outlast the first of t
     const viewers = [...office.desks, ...office.desks].map((desk) => day.view(desk));
     await untilAllPlay(viewers);
     await untilLineIsSpared(day, office);
-    await until("the report has the saving", async () => (await day.report()).sites[0].saved_bytes > 0);
     assert.doesNotMatch(JSON.stringify(await day.report()), new RegExp(office.ip));
 
     await first.program.stop("SIGKILL");

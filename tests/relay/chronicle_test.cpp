@@ -47,20 +47,6 @@ class EventReport : public testing::Test {
       .ladder = {{"large"}, {"small"}}};
 };
 
-TEST_F(EventReport, SumsWhatEachSiteSavedAlsoAcrossARestart) {
-  second_.sites = {{"paris-office", 50, Rate::kbps(80'000)}};
-  pass(10);
-  report_ = *Chronicle::parse(report_.stored());
-  second_.sites[0].viewers = 20;
-  pass(5);
-
-  EXPECT_EQ(
-      part("sites", "paris-office"),
-      json(
-          {{"name", "paris-office"}, {"peak_viewers", 50}, {"viewer_s", 600}, {"saved_bytes", 150'000'000}}));
-  EXPECT_EQ(all()["peak_viewers"], 20);
-}
-
 TEST_F(EventReport, ViewersWhoAreAtTwoServersForAMomentAreNoPeak) {
   pass(10);
   // Ohio has died, and its viewers are heard at another edge before its last count is dropped.

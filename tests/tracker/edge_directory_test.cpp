@@ -58,34 +58,24 @@ TEST_F(Directory, NamesAnInHouseEdgeOnlyToItsOwnNetwork) {
   EXPECT_FALSE(edges_.in_house().shard_for(Address::v4(0xcb007209, 1), 0));
   EXPECT_TRUE(edges_.in_house().urls_for(Address::v4(0xcb007209, 1), 0).empty());
 
-  const LanReport left_behind{Address::v4(0xcb007109, 0), 0, 5, Rate::kbps(1000)};
-  EXPECT_TRUE(edges_.sites({left_behind}, {1}).empty());
-
   edges_.sweep(now_ + 1s);
-  EXPECT_EQ(edges_.sites({left_behind}, {1}).size(), 1);
   EXPECT_TRUE(edges_.in_house().edges().empty());
 }
 
 TEST_F(Directory, GathersASitesViewersInTheShardWithRoomThatHasMostOfThem) {
   const Address office = Address::v4(0xcb007109, 0);
   const Address home = Address::v4(0xcb007209, 0);
-  const Rate saved = Rate::kbps(1000);
   ASSERT_EQ(hear(signed_report()), EdgeStanding::kListed);
-  const LanReports lans{.lans = {{office, 0, 2, saved},
-                                 {office, 1, 9, saved},
-                                 {office, 2, 3, saved},
-                                 {office, 3, 50},
-                                 {home, 0, 3, saved}}};
+  const LanReports lans{
+      .lans = {{office, 0, 2}, {office, 1, 9}, {office, 2, 3}, {office, 3, 50}, {home, 0, 3}}};
   edges_.hear_lans(office, lans);
-  EXPECT_TRUE(edges_.sites({}, {1}).empty()) << "only the edge can report";
+  edges_.sweep(now_);
+  EXPECT_FALSE(edges_.in_house().shard_for(office, 0)) << "only the edge can report";
   edges_.hear_lans(kEdge, lans);
   edges_.sweep(now_);
 
   EXPECT_EQ(edges_.in_house().shard_for(office, 0)->address, shard_at(kEdge, 2));
   EXPECT_FALSE(edges_.in_house().shard_for(home, 0));
-  ASSERT_EQ(edges_.sites({}, {1}).size(), 1);
-  EXPECT_EQ(edges_.sites({}, {1})[0].saved, saved * 3);
-  EXPECT_NE(edges_.sites({}, {1})[0].name, edges_.sites({}, {2})[0].name);
 }
 
 TEST_F(Directory, ListsOnlyWhatTheOrganizerHasSigned) {

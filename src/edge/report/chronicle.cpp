@@ -19,12 +19,6 @@ void add_part(Chronicle::Step& step, const Chronicle::Part& part, const Usage& u
   step.rows[part] += {usage, viewers};
 }
 
-json describe_site(const Chronicle::Row& whole) {
-  return {{"peak_viewers", whole.peak_viewers},
-          {"viewer_s", whole.viewer_s},
-          {"saved_bytes", 1000 * whole.usage.peer_kb}};
-}
-
 }  // namespace
 
 Chronicle::Row& Chronicle::Row::operator+=(const Row& later) {
@@ -50,9 +44,6 @@ bool Chronicle::note(const Second& second) {
         std::ranges::any_of(second.servers, [&](const auto& each) { return began_unheard(each); });
   Step step{.seconds = second.is_over ? 0 : 1};
   for (const tracking::NamedFigures& server : second.servers) add_server(server, step);
-  for (const tracking::SiteFigures& site : second.sites) {
-    if (!second.is_over) add_site(site, step);
-  }
   for (auto& [part, row] : step.rows) {
     if (second.is_over) row.viewer_s = row.sent_kb = row.unmeasured_kb = 0;
   }
@@ -108,12 +99,6 @@ void Chronicle::add_server(const tracking::NamedFigures& server, Step& step) {
   }
 }
 
-void Chronicle::add_site(const tracking::SiteFigures& site, Step& step) {
-  if (sites_.size() < kMostSites) sites_.insert(site.name);
-  step.rows[{"sites", sites_.contains(site.name) ? site.name : "(others)"}] +=
-      {{.peer_kb = site.saved.bytes_in(1s) / 1000}, site.viewers};
-}
-
 void Chronicle::coarsen() {
   step_s_ *= 2;
   for (const auto& [start, step] : std::exchange(steps_, {})) steps_[start / step_s_ * step_s_] += step;
@@ -127,12 +112,10 @@ json Chronicle::describe() const {
     times.push_back(start);
   }
   json shown{{"step_s", step_s_}, {"time_s", times}, {"all", describe({}, whole.rows[{}])}};
-  for (const char* splitting : {"edges", "regions", "devices", "qualities", "sites"})
-    shown[splitting] = json::array();
+  for (const char* splitting : {"edges", "regions", "devices", "qualities"}) shown[splitting] = json::array();
   for (const auto& [part, row] : whole.rows) {
     if (part.first.empty()) continue;
-    json& added =
-        shown[part.first].emplace_back(part.first == "sites" ? describe_site(row) : describe(part, row));
+    json& added = shown[part.first].emplace_back(describe(part, row));
     added["name"] = part.second.empty() ? json() : json(part.second);
   }
   return shown;

@@ -2,7 +2,6 @@
 
 #include <deque>
 #include <nlohmann/json_fwd.hpp>
-#include <set>
 
 #include "edge/report/rises.h"
 
@@ -18,7 +17,6 @@ class Chronicle {
     Ladder ladder;
     bool is_over = false;    // Viewers may yet tell of their last seconds, but are no audience any more.
     bool is_witness = true;  // This server has been there for the last few seconds.
-    std::vector<tracking::SiteFigures> sites;
   };
 
   static Result<Chronicle> parse(std::string_view stored);
@@ -59,10 +57,8 @@ class Chronicle {
  private:
   static constexpr std::size_t kMostSteps = 240;
   static constexpr std::size_t kMostParts = 500;
-  static constexpr std::size_t kMostSites = 200;
 
   void add_server(const tracking::NamedFigures& server, Step& step);
-  void add_site(const tracking::SiteFigures& site, Step& step);
   void note_peaks(Step& step);
   void coarsen();
   [[nodiscard]] nlohmann::json describe(const Part& part, const Row& whole) const;
@@ -72,7 +68,6 @@ class Chronicle {
   bool is_closed_ = false;
   Rises rises_;
   Ladder ladder_;
-  std::set<std::string> sites_;
   std::deque<std::map<Part, std::int64_t>> heads_;  // Of the last few seconds.
   std::int64_t step_s_ = 5;
   std::map<std::int64_t, Step> steps_;  // By their start.

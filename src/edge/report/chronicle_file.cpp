@@ -63,11 +63,6 @@ Result<Chronicle> Chronicle::parse(std::string_view stored) try {
     step.seconds = entry.at(1);
     for (const json& row : entry.at(2)) step.rows[{row.at(0), row.at(1)}] = read_list<Row>(row.at(2));
   }
-  for (const auto& [start, step] : read.steps_) {
-    for (const auto& [part, row] : step.rows) {
-      if (part.first == "sites") read.sites_.insert(part.second);
-    }
-  }
   for (const json& entry : file.at("spreads"))
     read.spreads_[{entry.at(0), entry.at(1)}] = {read_list<AgeHistogram>(entry.at(2)),
                                                  read_list<AgeHistogram>(entry.at(3))};

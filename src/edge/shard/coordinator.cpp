@@ -53,7 +53,7 @@ Coordinator::Plan Coordinator::update(Instant now, const Survey& survey) {
   write_figures(survey, !survey.draining && !lacks_secrets);
   registration_.set_report(report_);
   registration_.set_figures(figures_);
-  registration_.set_lans(lans(survey, event));
+  registration_.set_lans(lans(survey));
 
   const double most = config_.uplink.to_kbps() * kMostOfUplink;
   double uncommitted = most;
@@ -105,26 +105,15 @@ std::vector<Subnet> Coordinator::served_networks() const {
   return {Subnet::of_site(registration_.seen_as().value_or(Address::v4(0, 0)))};
 }
 
-std::vector<tracking::LanReport> Coordinator::lans(const Survey& survey,
-                                                   const std::optional<EventState>& event) const {
+std::vector<tracking::LanReport> Coordinator::lans(const Survey& survey) const {
+  if (config_.in_house) return {};
   std::vector<tracking::LanReport> all;
-  double saved_kbps = udp_.kbps - lent_.kbps + http_.kbps;
   for (int index = 0; const ShardStatus& shard : survey.shards) {
     for (tracking::LanReport lan : shard.stats.lans) all.emplace_back(lan).shard = index;
-    saved_kbps += shard.stats.saved_in_lans.to_kbps();
     ++index;
   }
   tracking::keep_largest(all);
-  if (!config_.in_house) return all;
-
-  // The edge itself takes every rung through the line.
-  double taken_kbps = event && !event->level.rungs.empty() ? 0 : feeder_.store().stream_rate().to_kbps();
-  for (std::size_t i = 0; event && i < event->level.rungs.size(); ++i)
-    taken_kbps += event->level.rungs[i].rate.to_kbps();
-  const auto viewers = std::max<std::int64_t>(figures_.experience.heads.viewers(), report_.audience.viewers);
-  if (viewers == 0) return {};
-  return {
-      {.viewers = static_cast<int>(viewers), .saved = Rate::kbps(std::max(saved_kbps - taken_kbps, 0.0))}};
+  return all;
 }
 
 void Coordinator::write_report(Instant now, const Survey& survey, bool can_admit) {

@@ -87,8 +87,7 @@ class Coordinator {
   };
 
   [[nodiscard]] std::vector<Subnet> served_networks() const;
-  [[nodiscard]] std::vector<tracking::LanReport> lans(const Survey& survey,
-                                                      const std::optional<EventState>& event) const;
+  [[nodiscard]] std::vector<tracking::LanReport> lans(const Survey& survey) const;
   // Returns what the streams may take in all.
   double share_cores(Instant now, const Survey& survey, Plan& plan);
   void write_report(Instant now, const Survey& survey, bool can_admit);

@@ -126,8 +126,7 @@ ShardStats Shard::stats() const {
           .bytes_sent = relay_.bytes_sent(),
           .committed = relay_.lending().committed(),
           .base = base_,
-          .lans = tracker_.own_lans(),
-          .saved_in_lans = tracker_.saved_in_lans()};
+          .lans = tracker_.own_lans()};
 }
 
 // Each joiner may need all its lanes from here. But most can do without, so a full uplink turns nobody away

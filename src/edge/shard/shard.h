@@ -46,7 +46,6 @@ struct ShardStats {
   Rate committed;            // The rest of what it sends gives way to HTTP streams.
   Rung base = kWholeStream;  // Where its joiners begin.
   std::vector<tracking::LanReport> lans;
-  Rate saved_in_lans;  // In all of them.
 };
 
 // One core's part of an edge: the tracker and the relay of a mesh of its own, behind one port.

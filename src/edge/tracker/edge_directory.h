@@ -68,8 +68,6 @@ class EdgeDirectory {
   [[nodiscard]] bool is_feeder(PeerId peer) const;
   [[nodiscard]] std::vector<EdgeReport> reports() const;
   [[nodiscard]] std::vector<NamedFigures> figures() const;
-  // With the `lans` of the origin's own mesh. `hash` makes their names.
-  [[nodiscard]] std::vector<SiteFigures> sites(std::vector<LanReport> lans, const AddressHash& hash) const;
   [[nodiscard]] Headcount headcount() const;
   [[nodiscard]] AudienceSummary with_audiences(AudienceSummary own) const;
 

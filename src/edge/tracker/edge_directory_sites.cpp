@@ -1,11 +1,10 @@
-// What an EdgeDirectory knows of offices and campuses: where their viewers belong, and what each saves.
-#include "base/address_hash.h"
+// What an EdgeDirectory knows of offices and campuses: where their viewers belong.
 #include "edge/tracker/edge_directory.h"
 
 namespace mixcast::tracking {
 namespace {
 
-constexpr int kLeastViewers = 4;  // A household is neither moved nor reported.
+constexpr int kLeastViewers = 4;  // A household is not moved.
 // Edges learn of four with each report.
 constexpr std::size_t kMostGathered = 256;
 
@@ -65,33 +64,6 @@ std::optional<InHouseEdges> EdgeDirectory::next_in_house_for(const std::string& 
   while (part.edges.size() < std::min(all.size(), kMaxEdgeNeighbors))
     part.edges.push_back(all[entry.told_in_house++ % all.size()]);
   return part;
-}
-
-std::vector<SiteFigures> EdgeDirectory::sites(std::vector<LanReport> lans, const AddressHash& hash) const {
-  std::vector<SiteFigures> all;
-  for (const auto& [name, entry] : edges_) {
-    for (const LanReport& lan : entry.lans) {
-      if (entry.report.serves.empty()) {
-        lans.push_back(lan);
-      } else {
-        all.push_back({name, lan.viewers, lan.saved});
-      }
-    }
-  }
-  std::map<Address, SiteFigures> by_site;
-  for (const LanReport& lan : lans) {
-    SiteFigures& site = by_site[lan.site];
-    site.viewers += std::min(lan.viewers, UINT16_MAX);
-    site.saved.bits_per_second += lan.saved.bits_per_second;
-  }
-  for (auto& [address, site] : by_site) {
-    // Those who have moved to an in-house edge stay members outside for a while.
-    const auto shard = in_house_.shard_for(address, 0);
-    if (site.viewers < kLeastViewers || (shard && !shard->only_gathers)) continue;
-    site.name = fmt::format("site {:06x}", Random{hash(address)}.next() >> 40);
-    all.push_back(std::move(site));
-  }
-  return all;
 }
 
 }  // namespace mixcast::tracking

@@ -3,19 +3,15 @@
 namespace mixcast::tracking {
 namespace {
 
-constexpr Rate kMostBelieved = Rate::kbps(50'000);  // Of one member.
 constexpr std::size_t kGiversPerSite = 32;
 
 }  // namespace
 
 void LanCensus::count(const Address& member, const Presence& presence, int sign) {
   if (presence.from_lan == Rate{}) return;
-  const std::int64_t saved = sign * std::min(presence.from_lan, kMostBelieved).bits_per_second;
-  Sum& sum = lans_[site_of(member)];
-  sum.saved.bits_per_second += saved;
-  saved_.bits_per_second += saved;
-  sum.fed += sign;
-  if (sum.fed == 0) lans_.erase(site_of(member));
+  int& fed = fed_[site_of(member)];
+  fed += sign;
+  if (fed == 0) fed_.erase(site_of(member));
 }
 
 void LanCensus::note_giver(const Address& member) {
@@ -31,15 +27,15 @@ std::vector<Address> LanCensus::givers_near(const Address& member) const {
 }
 
 int LanCensus::fed_near(const Address& member) const {
-  const auto found = lans_.find(site_of(member));
-  return found != lans_.end() ? found->second.fed : 0;
+  const auto found = fed_.find(site_of(member));
+  return found != fed_.end() ? found->second : 0;
 }
 
 std::vector<LanReport> LanCensus::reports(const std::function<int(const Address&)>& members_at) const {
   std::vector<LanReport> all;
-  for (const auto& [site, sum] : lans_) {
+  for (const auto& [site, fed] : fed_) {
     const int members = members_at(site);
-    if (is_lan(sum.fed, members)) all.push_back({.site = site, .viewers = members, .saved = sum.saved});
+    if (is_lan(fed, members)) all.push_back({.site = site, .viewers = members});
   }
   keep_largest(all);
   return all;

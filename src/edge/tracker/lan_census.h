@@ -24,29 +24,15 @@ class LanCensus {
   [[nodiscard]] std::vector<Address> givers_near(const Address& member) const;
   // How many there get video from their LAN.
   [[nodiscard]] int fed_near(const Address& member) const;
-  [[nodiscard]] Rate saved() const { return saved_; }
   // The largest. `members_at` counts all of a site's.
   [[nodiscard]] std::vector<LanReport> reports(const std::function<int(const Address&)>& members_at) const;
 
  private:
-  struct Sum {
-    int fed = 0;
-    Rate saved;
-  };
-
-  std::map<Address, Sum> lans_;  // By site, as the next.
+  std::map<Address, int> fed_;  // By site, as the next.
   std::map<Address, std::vector<Address>> givers_;
-  Rate saved_;
 };
 
 // Puts the largest first, and keeps as many as a message holds.
 void keep_largest(std::vector<LanReport>& lans);
-
-// One site's viewers, in all meshes.
-struct SiteFigures {
-  std::string name;  // That of its in-house edge, or a tag that does not tell its address.
-  int viewers = 0;
-  Rate saved;  // What they get without it crossing their line.
-};
 
 }  // namespace mixcast::tracking

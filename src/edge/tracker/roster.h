@@ -117,7 +117,6 @@ class Roster {
   // Whether many at that address get video from each other.
   [[nodiscard]] bool has_crowd_at(const Address& address) const;
   [[nodiscard]] std::vector<LanReport> lans() const;
-  [[nodiscard]] Rate saved_in_lans() const { return lans_.saved(); }
   [[nodiscard]] const Census& census() const { return census_; }
   // Of the members that report nowhere else, and of the relays' viewers.
   [[nodiscard]] Headcount headcount() const;

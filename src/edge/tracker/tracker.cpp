@@ -48,7 +48,6 @@ Tracker::Tracker(Instant now, const Crypto& crypto, const TrackerConfig& config,
       load_(config.joins_per_second),
       copies_(kCopiesPerSecond, 1s, kCopiesPerSecondOfSite),
       edges_(crypto, config.channel, derive_random(crypto, seed, "edges")),
-      site_names_{derive_random(crypto, seed, "site names").next()},
       next_sweep_(now + kSweepInterval) {
   door_.set_trackers(config.registries);
   if (config.credential) vouch_ = vouch_for(crypto, *config.credential, desk_.public_key());

@@ -125,11 +125,7 @@ class Tracker final : public Node {
   [[nodiscard]] Headcount headcount() const;
   // Those of each edge and each origin's web server, and our members'. No viewer is in two.
   [[nodiscard]] std::vector<tracking::NamedFigures> figures() const;
-  [[nodiscard]] std::vector<tracking::SiteFigures> sites() const {
-    return edges_.sites(roster_.lans(), site_names_);
-  }
   [[nodiscard]] std::vector<tracking::LanReport> own_lans() const { return roster_.lans(); }
-  [[nodiscard]] Rate saved_in_lans() const { return roster_.saved_in_lans(); }
   [[nodiscard]] Experience own_experience() const { return {roster_.headcount(), roster_.totals()}; }
   [[nodiscard]] bool has_relay_at(const Address& ip) const { return roster_.has_relay_at(ip); }
   // Whether that host is in the audience. While no event is on, whoever waits for one is.
@@ -234,7 +230,6 @@ class Tracker final : public Node {
   FairRate copies_;
   tracking::EdgeDirectory edges_;
   std::map<Address, Site> sites_;  // By the tracker beside each.
-  AddressHash site_names_;
   tracking::BulletinBoard board_;
   tracking::EdgeList edge_list_;
   tracking::InHouseList in_house_;  // In a shard.

@@ -182,8 +182,7 @@ class Director {
     controls_.reports.note(event_number(), {.time_s = std::time(nullptr),
                                             .servers = distribution.figures,
                                             .ladder = distribution.level.ladder,
-                                            .is_over = rests_,
-                                            .sites = tracker_->sites()});
+                                            .is_over = rests_});
   }
 
   std::vector<std::string> find_lost_edges() {

@@ -66,7 +66,6 @@ void layout(Io& io, Field<Io, LanReports>& all) {
     io.address(lan.site);
     io.u8(lan.shard);
     io.u32(lan.viewers);
-    io.kbps(lan.saved);
   }
 }
 

@@ -290,7 +290,6 @@ struct LanReport {
   Address site;
   int shard = 0;
   int viewers = 0;
-  Rate saved;
 };
 
 // Edge to each tracker, with its figures.
