@@ -5,9 +5,10 @@
 #
 # Each line of the schedule has a video file and a title. For each match it prints the recording's number and the title.
 # It goes on if a recording has holes, FFmpeg fails or one of two servers is away, and then exits with 1.
+# No End is confirmed while a server is away, so those with holes are repeated after the last match.
 # A server counts as away if it has not carried out a request in PATIENCE seconds, by default 300.
 set -euo pipefail
-servers=("$@")
+servers=("$@") unconfirmed=()
 
 # ask SERVER METHOD PATH [JSON]. Every request is safe to repeat, and only 200 means that it is done.
 # An event with holes has ended too, and the next match must not wait for it.
@@ -22,13 +23,16 @@ ask() {
   grep . <<<"${answer%???}" | tail -n 1
 }
 
+# tell_holes URL EVENT. It fails if there are none.
+tell_holes() { jq -er --arg at "$1" '.holes // empty | "\($at): \(.)"' <<<"$2" >&2; }
+
 # reach METHOD PATH. One server passes an order on to the other, but only each can say that it has carried it out.
 reach() {
   reached=()
   for server in "${servers[@]}"; do
     said=$(ask "$server" "$1" "$2") || { status=1; continue; }
     event=$said reached+=("$server")
-    if jq -er --arg at "$server/$2" '.holes // empty | "\($at): \(.)"' <<<"$event" >&2; then status=1; fi
+    if tell_holes "$server/$2" "$event"; then unconfirmed+=("$server $2"); fi
   done
   ((${#reached[@]}))
 }
@@ -58,5 +62,12 @@ while read -r video title || [[ $video ]]; do
 
   reach POST "events/$id/end"
   echo "$(jq .recording <<<"$event") $title"
+done
+
+for end in "${unconfirmed[@]}"; do
+  read -r server path <<<"$end"
+  event=$(ask "$server" POST "$path") && ! tell_holes "$server/$path" "$event" && continue
+  echo "$server/$path is not confirmed. Start any server that is away, and repeat it" >&2
+  status=1
 done
 exit "${status:-0}"

@@ -88,6 +88,8 @@ Catalog catalog_of(const Disk& disk) {
 
 bool has_holes(const Disk& disk) { return !find_doubts(catalog_of(disk), edit(disk)).empty(); }
 
+bool awaits_partner(const Disk& disk) { return unheard_since(disk.notes).has_value(); }
+
 const char* name_of(Promise promise) {
   constexpr std::array kNames{"nothing lost",  "number once",    "term once",     "moment once",
                               "export whole",  "only fit acts",  "recovers",      "two disks",
@@ -235,7 +237,8 @@ void Checkers::check_no_false_alarm(Host host, const Disk& disk) {
   const std::vector<int> frames = footage_.frames_in(stream_of(disk, list));
   const bool has_every_frame =
       !footage_.steps_back() && !frames.empty() && frames.back() - frames.front() + 1 == std::ssize(frames);
-  const std::string doubts = doubts_of(disk, list, !swapped_);
+  const std::string doubts =
+      doubts_of(disk, list, !swapped_) + (awaits_partner(disk) ? " a partner that is not heard" : "");
   if (destroyed_.empty() && (!swapped_ || has_every_frame) && !doubts.empty())
     violate(Promise::kNoFalseAlarm,
             fmt::format("server {}'s export lacks nothing, and fails for{}{}", host, doubts,

@@ -26,6 +26,8 @@ const char* name_of(Promise promise);
 [[nodiscard]] Catalog catalog_of(const Disk& disk);
 // Whether its export fails, whoever vouches for it or ends the event.
 [[nodiscard]] bool has_holes(const Disk& disk);
+// Whether it fails until a partner is heard, holes or not.
+[[nodiscard]] bool awaits_partner(const Disk& disk);
 
 // Watches what the servers do, and keeps the first violation of each promise. It knows none of their rules.
 class Checkers {

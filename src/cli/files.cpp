@@ -81,7 +81,7 @@ Result<> print_events(const Path& folder) {
   });
 }
 
-Result<> judge(const Recording& recording, const ArchiveFlags& flags) {
+Result<> judge(const Recording& recording, bool is_written, const ArchiveFlags& flags) {
   std::ranges::for_each(recording.remarks(), inform);
   if (const auto& gaps = recording.input_gaps(); !gaps.empty())
     warn(fmt::format("video was lost on its way to the origin, first at {} ({} time(s) in all)",
@@ -90,7 +90,13 @@ Result<> judge(const Recording& recording, const ArchiveFlags& flags) {
     inform(fmt::format(
         "some video is stored twice, as after a failover; --segments {}-{} exports the unused copy", first,
         last));
-  return weigh("export", recording.missing(), flags);
+  const Result<> whole = weigh("export", recording.missing(), flags);
+  if (!recording.unheard()) return whole;
+  if (flags.accept_holes || !whole || !is_written) return warn(*recording.unheard()), whole;
+  return fail(
+      "the export is not confirmed: {}. That is the only doubt. Start the partner, and export again. If its "
+      "disk is gone, give --accept-holes",
+      *recording.unheard());
 }
 
 Result<> print_takes(const Path& folder) {
@@ -147,7 +153,7 @@ Result<> export_excerpt(const ArchiveFlags& flags) {
                             excerpt.is_verbatim ? joiner::Stamps::kAsRead : joiner::Stamps::kContinued);
     };
     const Result<> written = write_out(play, flags);
-    const Result<> whole = judge(recording, flags);
+    const Result<> whole = judge(recording, written.has_value(), flags);
     return written ? whole : written;
   });
 }

@@ -61,7 +61,6 @@ class OriginHost {
   Result<> run() {
     ingest_.keep_early_sound(std::bind_front(&KeeperThread::add_early_sound, &keeper_));
     ingest_.keep_losses(std::bind_front(&KeeperThread::add_loss, &keeper_));
-    if (driver_) ingest_.keep_marks(std::bind_front(&OriginHost::note_mark, this));
     label_input_log(options_.data, {ingest_.take_id(), !driver_, keeper_.date({}).time_since_epoch()})
         .or_else(warn);
     if (driver_) store_rank(options_.data, partnership_->member().state()).or_else(warn);
@@ -171,10 +170,6 @@ class OriginHost {
     if (driver_) partnership_->align_timestamps(cut);
     keeper_.add_cut(cut);
     publisher_.preview(host_now(), cut);
-  }
-
-  void note_mark(const ConnectionMark& mark) {
-    if (mark.kind == ConnectionMark::Kind::kSaidGoodbye) partnership_->note_goodbye(keeper_.date(mark.at));
   }
 
   void take_stored() {

@@ -45,6 +45,16 @@ export class Day {
     return until(`${request} is answered with 200`, () => this.apis[index].ok(...request));
   }
 
+  // Resolves to the event, against which there is nothing but a partner that has not been heard.
+  async endWithoutPartner(index, id) {
+    const { holes, ...event } = await until("End names a doubt", async () => {
+      const { status, body } = await this.apis[index].ask("POST", `events/${id}/end`);
+      return status === 202 && body.holes && body;
+    });
+    assert.match(holes.join("\n"), /^a partner has not been heard since .*$/);
+    return event;
+  }
+
   async play(match, ...indices) {
     await this.show.makeClip(`match${match}.mp4`, 2, 15, `-b:v 300k -vf hue=h=${match * 70}`);
     const outputs = indices.map((index) => `-c copy -f flv rtmp://${this.pair.hosts[index]}:1935/live/${KEY}`);

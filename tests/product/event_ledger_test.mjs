@@ -14,10 +14,10 @@ describe("events", { concurrency: true }, () => {
     const [primary, standby] = await day.elected();
     day.pair.servers[standby].child.kill("SIGSTOP");
     await day.play(1, primary);
-    assert.deepEqual(await day.ask(primary, "POST", "events/1/end"), ended(1, 1));
+    assert.deepEqual(await day.endWithoutPartner(primary, 1), ended(1, 1));
     await day.ask(primary, "PUT", "events/2");
     day.pair.servers[standby].child.kill("SIGCONT");
-    assert.deepEqual(await day.ask(standby, "POST", "events/1/end"), ended(1, 1));
+    for (const index of [standby, primary]) assert.deepEqual(await day.ask(index, "POST", "events/1/end"), ended(1, 1));
     assert.equal((await day.ask(standby, "PUT", "events/2")).state, "open");
     await day.elected();
     await day.play(2, 0, 1);
@@ -31,7 +31,7 @@ describe("events", { concurrency: true }, () => {
     await day.play(1, 0);
     const answer = await day.apis[0].ask("POST", "events/1/end");
     assert.equal(answer.status, 202);
-    assert.match((await day.apis[0].get("events/1")).holes[0], /may have published more before this begins/);
+    assert.match((await day.apis[0].get("events/1")).holes.join(), /may have published more before this begins/);
     assert.equal(await show.mixcast("archive", "export", "--data", "data0", "--event", 1, "--out", "part.ts").exited, 1);
     await day.start(1);
     assert.deepEqual(await day.ask(0, "POST", "events/1/end"), ended(1, 1));
@@ -52,7 +52,7 @@ describe("events", { concurrency: true }, () => {
     await until("it has ended", async () => {
       const { status } = await day.apis[primary].ask("POST", "events/1/end");
       const { state, holes } = await day.apis[primary].get("events/1");
-      return status === 200 || (status === 202 && state === "ended" && holes.length > 0 && holes.every((hole) => /a partner may have/.test(hole)));
+      return status === 200 || (status === 202 && state === "ended" && holes.length > 0 && holes.every((hole) => /a partner (may have|has not been heard)/.test(hole)));
     });
     await day.start(standby);
     for (const api of day.apis) await until("the spool is found", async () => (await api.get("events/1")).recording);
@@ -85,10 +85,10 @@ describe("events", { concurrency: true }, () => {
     const [primary, standby] = await day.elected();
     await day.pair.servers[standby].stop();
     await day.play(1, primary);
-    await day.ask(primary, "POST", "events/1/end");
+    await day.endWithoutPartner(primary, 1);
     await day.pair.servers[primary].says(/tells latecomers/);
     await day.start(standby);
-    assert.deepEqual(await day.ask(standby, "POST", "events/1/end"), ended(1, 1));
+    for (const index of [standby, primary]) assert.deepEqual(await day.ask(index, "POST", "events/1/end"), ended(1, 1));
     await day.expectExport(standby, 1, 1);
     await day.ask(primary, "GET", "events/2");
     for (const index of [primary, standby]) assert.deepEqual(await day.ask(index, "POST", "events/2/end"), ended(2, null));

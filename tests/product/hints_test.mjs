@@ -64,9 +64,16 @@ test("matchday.sh repeats a request that got no answer", () =>
 
 test("matchday.sh goes on after a match with holes, and fails in the end", () =>
   Show.of(async (show) => {
-    const day = await runDay(show, (ends) => (ends === 1 ? [202, { state: "ended", recording: 1, holes: ["2 s are missing"] }] : [200, { state: "ended", recording: 2 }]));
+    const day = await runDay(show, (ends) => (ends !== 2 ? [202, { state: "ended", recording: 1, holes: ["2 s are missing"] }] : [200, { state: "ended", recording: 2 }]));
     assert.deepEqual([day.code, day.stdout], [1, "1 Semifinal\n2 Final\n"]);
     assert.match(day.stderr, /2 s are missing/);
+  }));
+
+test("matchday.sh succeeds if an End that waited for a partner is confirmed after the last match", () =>
+  Show.of(async (show) => {
+    const holes = ["a partner has not been heard"];
+    const day = await runDay(show, (ends) => (ends === 1 ? [202, { state: "ended", recording: 1, holes }] : [200, { state: "ended", recording: ends }]));
+    assert.deepEqual([day.code, day.stdout], [undefined, "1 Semifinal\n2 Final\n"]);
   }));
 
 for (const [trouble, setting] of [["FFmpeg fails", { firstClip: "missing.mp4" }], ["the first server is away", { paths: ["/away", ""] }]]) {

@@ -4,7 +4,7 @@ import { test } from "node:test";
 
 import { Show } from "./harness.mjs";
 import { framesOf, hasPacked, makeLadderClip, pack, startNginx } from "./packager.mjs";
-import { Pair, succeeds } from "./pair.mjs";
+import { awaitsPartner, Pair, succeeds } from "./pair.mjs";
 
 const story = (name, tell) => test(name, () => Show.of(tell));
 
@@ -22,6 +22,6 @@ story("a pair that follows one packager records every picture once, though its p
   await standby.says(/has ended.*has stopped publishing/s);
   await fetch(`${standby.control}end`, { method: "POST" });
   await standby.says(/to export event 1/);
-  await succeeds(show.mixcast("archive", "export", "--data", `data${standby.index}`, "--out", "export.ts"));
+  await awaitsPartner(show.mixcast("archive", "export", "--data", `data${standby.index}`, "--out", "export.ts"));
   assert.deepEqual(await framesOf(show, "export.ts", "v"), await framesOf(show, "show.mp4", "v:0"));
 });

@@ -11,6 +11,13 @@ export async function succeeds(program) {
   return program.out;
 }
 
+// The export fails for no other reason than a partner that has not been heard.
+export async function awaitsPartner(program) {
+  assert.equal(await program.exited, 1, program.err);
+  assert.match(program.err, /a partner has not been heard since .* That is the only doubt/);
+  return program.out;
+}
+
 const linesOf = (text) => text.split("\n").slice(0, -1).map((line) => JSON.parse(line));
 
 export class Pair {

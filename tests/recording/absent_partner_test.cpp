@@ -19,6 +19,9 @@ class AbsentPartner : public Kept {
   void start_with_partners() const { ASSERT_TRUE(VouchFile::open(folder)); }
   [[nodiscard]] bool end_is_open() const { return Recording::open(folder)->open_end().has_value(); }
   [[nodiscard]] api::ExportTrial::Holes holes_at_end() const { return try_export(folder, 1); }
+  [[nodiscard]] bool is_unheard(const Excerpt& excerpt) const {
+    return Recording::open(folder, excerpt)->unheard().has_value();
+  }
   void meet(NoteKind kind) const {
     const std::vector<Note> notes = read_notes(folder)->unsettled(kind);
     ASSERT_EQ(notes.size(), 1);
@@ -69,12 +72,15 @@ TEST_F(AbsentPartner, ItMayHaveBegunTheEventOfABlindServer) {
   EXPECT_THAT(holes({.event = "1"}), IsEmpty());
 }
 
-TEST_F(AbsentPartner, ABlindStartLeavesTheNextEventWhole) {
+TEST_F(AbsentPartner, ABlindStartLeavesTheNextEventWithoutHolesButUnconfirmed) {
   ASSERT_TRUE(write_note(folder, NoteKind::kBlind, kShowBegins.time_since_epoch() / 1ms));
   store(0, 100);
   end_at(100);
   store(show.cuts(show.starts[200], show.starts[300], 1min), Joint::kFollowsEnd);
   EXPECT_THAT(holes({.event = "2"}), IsEmpty());
+  EXPECT_TRUE(is_unheard({.event = "2"}));
+  meet(NoteKind::kBlind);
+  EXPECT_FALSE(is_unheard({.event = "2"}));
 }
 
 TEST_F(AbsentPartner, ItMayHaveGoneOnWhereAServerWithoutEtcdStops) {
@@ -105,6 +111,8 @@ TEST_F(AbsentPartner, AnEndFindsTheGapInWhichAReplacedOriginMayHavePublished) {
   EXPECT_THAT(holes_at_end(), ElementsAre(HasSubstr("may have published more after")));
 }
 
+const auto kUnheard = HasSubstr("a partner has not been heard since");
+
 // The partner falls silent after 100 frames.
 class SilentPartner : public AbsentPartner {
  protected:
@@ -118,7 +126,7 @@ class SilentPartner : public AbsentPartner {
 TEST_F(SilentPartner, APartnerThatIsSilentDoesNotPassForHavingNothing) {
   store(0, 200);
   end_at(400);
-  EXPECT_THAT(holes_at_end(), ElementsAre(HasSubstr("the encoder's connection failed after")));
+  EXPECT_THAT(holes_at_end(), ElementsAre(kUnheard));
   read(show, 0, 300);
   sweep();
   meet(NoteKind::kApart);
@@ -126,22 +134,53 @@ TEST_F(SilentPartner, APartnerThatIsSilentDoesNotPassForHavingNothing) {
   EXPECT_TRUE(exports(show.frames(0, 300), {.event = "1"}));
 }
 
-TEST_F(SilentPartner, NothingIsInDoubtIfTheVideoReachesTheEnd) {
+// It may have had the encoder first, or last, or have a frame that ours skipped.
+TEST_F(SilentPartner, ItIsTheOnlyDoubtOfAVideoThatLooksWhole) {
   store(0, 200);
   end_at(205);
+  EXPECT_THAT(holes_at_end(), ElementsAre(kUnheard));
+  EXPECT_THAT(holes({.event = "1"}), IsEmpty());
+  EXPECT_TRUE(exports(show.frames(0, 200), {.event = "1"}));
+  meet(NoteKind::kApart);
   EXPECT_THAT(holes_at_end(), IsEmpty());
-  EXPECT_THAT(Recording::open(folder)->remarks(),
-              ElementsAre(HasSubstr("a partner has not been heard since")));
 }
 
-TEST_F(SilentPartner, EachStopAfterItsLastWordNeedsAGoodbyeOfItsOwn) {
+TEST_F(SilentPartner, TheGoodbyesOfAnOlderArchiveExcuseNothing) {
   for (const int from : {0, 75, 200, 400}) store(from, from + 50);
   end_at(600);
-  for (std::size_t left = 3; const int stop : {125, 450, 250}) {
-    EXPECT_EQ(holes_at_end().size(), left--);
-    note(NoteKind::kGoodbye, stop);
-  }
-  EXPECT_THAT(holes_at_end(), IsEmpty());
+  for (const int stop : {125, 450, 250}) note(NoteKind::kGoodbye, stop);
+  EXPECT_THAT(holes_at_end(), ElementsAre(kUnheard));
+}
+
+TEST_F(SilentPartner, OnlyWhatWasOverBeforeItsLastWordIsConfirmed) {
+  store(0, 50);
+  end_at(60);
+  store(show.cuts(show.starts[75], show.starts[400]), Joint::kFollowsEnd);
+  end_at(400);
+  EXPECT_FALSE(is_unheard({.event = "1"}));
+  EXPECT_FALSE(is_unheard({.to = to_local_time(kShowBegins + 1s)}));
+  EXPECT_TRUE(is_unheard({.event = "2", .to = "0:04"}));
+  EXPECT_TRUE(is_unheard({.event = "2", .from = "0:08"}));
+  EXPECT_TRUE(is_unheard({}));
+}
+
+TEST_F(SilentPartner, ItCountsFromTheLastPictureToTheEnd) {
+  store(0, 50);
+  end_at(150);
+  EXPECT_THAT(holes_at_end(), ElementsAre(kUnheard));
+}
+
+TEST_F(SilentPartner, ItCountsForInputThatWasOnlyKept) {
+  start_with_partners();
+  read(show, 0, 200);
+  sweep();
+  EXPECT_TRUE(is_unheard({.event = "last"}));
+}
+
+TEST_F(SilentPartner, ItDoesNotCountForAnEventWithoutPartners) {
+  store(show.cuts(show.starts[200], show.starts[300]), Joint::kRestarts);
+  end_at(300);
+  EXPECT_FALSE(is_unheard({.event = "1"}));
 }
 
 // The partner falls silent at `since`, etcd forgets, and the stream has 200 frames.

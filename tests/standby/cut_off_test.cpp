@@ -26,7 +26,7 @@ void expect_hole_until_partner_is_back(Show& show) {
   EXPECT_TRUE(has_holes(show.machine(kA).disk));
   show.etcd.down = 0;
   show.heal_and_check();
-  EXPECT_FALSE(has_holes(show.machine(kA).disk));
+  EXPECT_TRUE(is_proved(show.machine(kA).disk));
 }
 
 TEST(CutOff, IsNotedAgainAfterThePartnersHaveMetInTheSameOutageOfEtcd) {
@@ -53,12 +53,15 @@ TEST(CutOff, AStandbyMayHaveWhatOurInputLacksLongAfterItsLastWord) {
   show.open();
   show.cut(kB, {kA, kEtcd, kAudience});
   show.run_for(20s);
-  EXPECT_FALSE(has_holes(show.machine(kA).disk));
+  EXPECT_TRUE(only_awaits_partner(show.machine(kA).disk));
   show.machine(kA).unfed = 1;
   show.run_for(3s);
   show.machine(kA).unfed = 0;
   show.run_for(3s);
-  expect_hole_until_partner_is_back(show);
+  ASSERT_FALSE(show.holds_every_frame(kA));
+  EXPECT_TRUE(awaits_partner(show.machine(kA).disk));
+  show.heal_and_check();
+  EXPECT_TRUE(is_proved(show.machine(kA).disk));
 }
 
 TEST(CutOff, AServerThatRestartsAloneDoubtsTheTimeThatItWasDown) {
@@ -100,14 +103,15 @@ TEST(CutOff, EtcdsAnswerEndsTheTimeInDoubt) {
   ASSERT_FALSE(show.machine(kA).disk.notes.cuts_off().empty());
   show.paths = {};
   show.run_for(2s);
-  EXPECT_FALSE(has_holes(show.machine(kA).disk));
+  EXPECT_TRUE(only_awaits_partner(show.machine(kA).disk));
   show.run_for(kMostSkew);
   show.stop_encoder();
   show.run_for(2s);
   show.machine(kA).unfed = 0;
   show.run_for(2s);
-  EXPECT_FALSE(has_holes(show.machine(kA).disk));
+  EXPECT_TRUE(only_awaits_partner(show.machine(kA).disk));
   EXPECT_GT(show.machine(kA).disk.vouched_until, show.agenda.now());
+  show.expect_proof_with_partner(kA);
 }
 
 TEST(CutOff, EtcdDoesNotSettleABreakOfAFewFrames) {
@@ -170,7 +174,7 @@ TEST(CutOff, AStreamThatOutlivesEtcdAndTheStandbysDiskEndsWithoutADoubt) {
     Disk disk = show.machine(kA).disk;
     disk.notes.add(end_note(disk.segments.rbegin()->first, wall_clock_at(show.agenda.now()), {}));
     ASSERT_TRUE(show.holds_every_frame(kA));
-    EXPECT_FALSE(has_holes(disk)) << standby_returns;
+    EXPECT_TRUE(standby_returns ? is_proved(disk) : only_awaits_partner(disk)) << standby_returns;
   }
 }
 

@@ -322,7 +322,8 @@ TEST(End, LeavesTheNextEventUnmarkedThoughOnlyOneServerIsStartedForIt) {
   show.machine(kA).unfed = 0;
   show.run_for(10s);
   ASSERT_GT(show.checkers.published(), published);
-  EXPECT_FALSE(has_holes(show.machine(kA).disk));
+  EXPECT_TRUE(only_awaits_partner(show.machine(kA).disk));
+  show.expect_proof_with_partner(kA);
 }
 
 // B has replaced A, and is down too. End is pressed at A, which is back but lacks B's part.
@@ -353,7 +354,7 @@ TEST(End, ThatNobodyCouldStoreIsStoredByTheServerThatBeginsTheNextEvent) {
       const Disk& disk = show.machine(host).disk;
       EXPECT_EQ(disk.notes.ends, std::set{last});
       EXPECT_EQ(disk.segments.upper_bound(last)->second.joint, Joint::kFollowsEnd);
-      EXPECT_FALSE(has_holes(disk));
+      EXPECT_TRUE(is_proved(disk));
     }
   }
 }
@@ -388,7 +389,8 @@ TEST(End, ThatTheOriginWroteToEtcdAsItDiedIsStoredAtItsNextStart) {
   show.start(kA);
   show.run_for(10s);
   EXPECT_EQ(show.machine(kA).disk.notes.ends, std::set{last});
-  EXPECT_FALSE(has_holes(show.machine(kA).disk));
+  EXPECT_TRUE(only_awaits_partner(show.machine(kA).disk));
+  show.expect_proof_with_partner(kA);
 }
 
 TEST(End, ThatIsStoredSoLateDoubtsAnOriginThatIsStillAway) {
@@ -407,7 +409,7 @@ TEST(End, ThatIsStoredSoLateDoubtsAnOriginThatIsStillAway) {
   EXPECT_TRUE(has_holes(show.machine(kB).disk));
   show.start(kA);
   show.run_for(10s);
-  EXPECT_FALSE(has_holes(show.machine(kB).disk));
+  EXPECT_TRUE(is_proved(show.machine(kB).disk));
 }
 
 // B begins the next show without its partner, in the last term's numbers, and is then restarted with it.

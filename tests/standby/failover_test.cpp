@@ -20,7 +20,7 @@ TEST(Failover, AKillCostsLessThanTwoSecondsWhereverTheTrackersAre) {
     show.open();
     show.kill(kA);
     EXPECT_LT(show.pause_in(5s), 2s);
-    EXPECT_FALSE(has_holes(show.machine(kB).disk));
+    EXPECT_TRUE(only_awaits_partner(show.machine(kB).disk));
     show.heal_and_check();
   }
 }

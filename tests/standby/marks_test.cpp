@@ -94,7 +94,7 @@ TEST(Failover, ABreakIsAHoleWhileTheOriginCannotKnowWhetherItWasReplaced) {
   show.run_for(2s);
   EXPECT_TRUE(has_holes(disk)) << "etcd may have been rolled back";
   show.heal_and_check();
-  EXPECT_FALSE(has_holes(disk));
+  EXPECT_TRUE(is_proved(disk));
 }
 
 TEST(Failover, AThirdServerIsMarkedBeforeItStoresWhatFollowsABreakThoughItWasLevelJustNow) {
@@ -107,7 +107,7 @@ TEST(Failover, AThirdServerIsMarkedBeforeItStoresWhatFollowsABreakThoughItWasLev
   show.run_for(800ms);
   show.cut(kA, {kB, kEtcd});
   show.run_for(300ms);
-  ASSERT_FALSE(has_holes(show.machine(kC).disk));
+  ASSERT_TRUE(is_proved(show.machine(kC).disk));
   show.cut(kA, {kC}, Paths::kCopies);
   show.run_for(200ms);
   show.machine(kB).unfed = 0;
@@ -173,7 +173,7 @@ TEST(Failover, AtTheEndAStandbyStaysUntilBothArchivesAreComplete) {
     EXPECT_TRUE(show.machine(kB).server->partnership().dismissal());
     show.kill(kB);
     show.run_for(2s);
-    EXPECT_FALSE(has_holes(show.machine(kA).disk) || has_holes(show.machine(kB).disk));
+    EXPECT_TRUE(is_proved(show.machine(kA).disk) && is_proved(show.machine(kB).disk));
   }
 }
 
@@ -305,15 +305,16 @@ TEST(Failover, AFrameThatTheEncoderSkipsWhileThePartnerIsDownLeavesNoMark) {
   show.open();
   show.kill(kB);
   show.run_for(3s);
-  ASSERT_FALSE(has_holes(show.machine(kA).disk));
+  ASSERT_TRUE(only_awaits_partner(show.machine(kA).disk));
   show.machine(kA).unfed = 1;
   show.run_for(kFrameTime);
   show.machine(kA).unfed = 0;
   show.run_for(5s);
-  EXPECT_FALSE(has_holes(show.machine(kA).disk));
+  EXPECT_TRUE(only_awaits_partner(show.machine(kA).disk));
+  show.expect_proof_with_partner(kA);
 }
 
-TEST(Failover, ABreakFailsNoExportThoughThePartnerHasBeenAwaySinceTheElection) {
+TEST(Failover, ABreakIsNoHoleThoughThePartnerHasBeenAwaySinceTheElection) {
   Show show;
   show.open();
   show.stop_encoder();
@@ -326,8 +327,9 @@ TEST(Failover, ABreakFailsNoExportThoughThePartnerHasBeenAwaySinceTheElection) {
   show.run_for(2s);
   show.machine(kA).unfed = 0;
   show.run_for(3s);
-  EXPECT_FALSE(has_holes(show.machine(kA).disk));
+  EXPECT_TRUE(only_awaits_partner(show.machine(kA).disk));
   EXPECT_GT(show.machine(kA).disk.vouched_until, show.agenda.now());
+  show.expect_proof_with_partner(kA);
 }
 
 TEST(Failover, ATakeoverSecondsAfterABreakInTheInputLeavesNoMark) {
@@ -340,10 +342,10 @@ TEST(Failover, ATakeoverSecondsAfterABreakInTheInputLeavesNoMark) {
   show.kill(kA);
   show.run_for(12s);
   ASSERT_TRUE(show.acts(kB));
-  EXPECT_FALSE(has_holes(show.machine(kB).disk));
+  EXPECT_TRUE(only_awaits_partner(show.machine(kB).disk));
   show.start(kA);
   show.run_for(12s);
-  EXPECT_FALSE(has_holes(show.machine(kB).disk));
+  EXPECT_TRUE(is_proved(show.machine(kB).disk));
 }
 
 // Viewers cannot tell one encoder's pictures in the other's, so the model takes all that is pushed.
@@ -406,7 +408,7 @@ TEST(Failover, AnArchiveIsMarkedUntilALateInputHasMadeGoodWhatADeadOriginNeverSe
   show.run_for(1500ms);
   EXPECT_TRUE(show.acts(kB) && has_holes(show.machine(kB).disk));
   show.run_for(8s);
-  EXPECT_FALSE(has_holes(show.machine(kB).disk));
+  EXPECT_TRUE(only_awaits_partner(show.machine(kB).disk));
   show.heal_and_check();
 }
 

@@ -162,7 +162,7 @@ TEST(Notes, TheServerThatEndsAnEventStaysUntilBothArchivesAreComplete) {
   ASSERT_TRUE(ender.stays_for_copies(show.agenda.now()));
   while (ender.stays_for_copies(show.agenda.now())) show.run_for(kStep);
   show.run_for(50ms);
-  EXPECT_FALSE(has_holes(show.machine(kA).disk) || has_holes(show.machine(kB).disk));
+  EXPECT_TRUE(is_proved(show.machine(kA).disk) && is_proved(show.machine(kB).disk));
 }
 
 TEST(Notes, ABreakIsOfferedOnceWhatItFollowsIsPruned) {

@@ -94,7 +94,7 @@ TEST(Terms, SoDoesOneThatIsRestartedBeforeTheEndUntilThatOriginIsBack) {
     EXPECT_TRUE(doubts_a(show) && has_holes(show.machine(kB).disk));
     show.paths = {};
     show.run_for(15s);
-    EXPECT_FALSE(has_holes(show.machine(kB).disk));
+    EXPECT_TRUE(is_proved(show.machine(kB).disk));
   }
 }
 
@@ -125,7 +125,8 @@ TEST(Terms, ARestartBringsNoDoubtAboutOneThatIsClosed) {
   show.kill(kA);
   restart_b(show);
   end_on_b(show, true);
-  EXPECT_FALSE(has_holes(show.machine(kB).disk));
+  EXPECT_TRUE(only_awaits_partner(show.machine(kB).disk));
+  show.expect_proof_with_partner(kB);
 }
 
 // The origin dies, and its successor finishes the show.
@@ -141,7 +142,8 @@ TEST(Terms, AnInputThatWentOnAndThenClosesLeavesNoDoubt) {
   Show show;
   outlive_a(show);
   end_on_b(show, false);
-  EXPECT_FALSE(has_holes(show.machine(kB).disk));
+  EXPECT_TRUE(only_awaits_partner(show.machine(kB).disk));
+  show.expect_proof_with_partner(kB);
 }
 
 TEST(Terms, OneThatWasOpenInAnEarlierEventDoesNotKeepASuccessorFromVouching) {
@@ -159,7 +161,7 @@ TEST(KnownIssue, ASuccessorThatIsRestartedAfterTheShowDoubtsAnOriginThatIsDead) 
   outlive_a(show);
   restart_b(show);
   end_on_b(show, true);
-  known_issue([&] { EXPECT_FALSE(has_holes(show.machine(kB).disk)); });
+  known_issue([&] { EXPECT_TRUE(is_proved(show.machine(kB).disk)); });
 }
 
 // Nothing tells it from an origin that is cut off, gets the show first, and is ordered on.
@@ -180,11 +182,11 @@ TEST(KnownIssue, AnOriginThatDiesBeforeTheShowIsDoubted) {
   end_on_b(show, true);
   const Disk& disk = show.machine(kB).disk;
   ASSERT_FALSE(disk.segments.empty());
-  known_issue([&] { EXPECT_FALSE(has_holes(disk)); });
+  known_issue([&] { EXPECT_TRUE(is_proved(disk)); });
 }
 
 // Nothing tells it from an origin that dies just as the input of both ends.
-TEST(KnownIssue, ASuccessorWhoseInputClosesAtOnceDoesNotDoubtAnOriginThatWasOrderedOn) {
+TEST(Terms, ASuccessorWhoseInputClosesAtOnceDoubtsAnOriginThatWasOrderedOn) {
   Show show;
   show.open();
   show.machine(kB).unfed = 1;
@@ -195,7 +197,7 @@ TEST(KnownIssue, ASuccessorWhoseInputClosesAtOnceDoesNotDoubtAnOriginThatWasOrde
   show.run_for(10s);
   ASSERT_TRUE(show.status(kA).one_disk);
   end_on_b(show, false);
-  known_issue([&] { EXPECT_TRUE(has_holes(show.machine(kB).disk)); });
+  EXPECT_TRUE(awaits_partner(show.machine(kB).disk));
 }
 
 // B is cut off and ordered on at once, while A's input has a gap. Returns whether A's export fails.
@@ -234,10 +236,11 @@ TEST(Terms, AnOriginThatLosesItsInputWithItsStandbyDoubtsItsEndUntilThatIsBack) 
     show.run_for(std::max<Duration>(later, 0s));
     show.machine(kA).unfed = 1;
     show.run_for(10s);
-    EXPECT_EQ(doubts_after_end(show, kA), later >= 0s);
+    EXPECT_EQ(doubts_after_end(show, kA), later == 0s);
+    EXPECT_TRUE(awaits_partner(show.machine(kA).disk));
     show.paths = {};
     show.run_for(8s);
-    EXPECT_FALSE(has_holes(show.machine(kA).disk));
+    EXPECT_TRUE(is_proved(show.machine(kA).disk));
   }
 }
 
@@ -257,7 +260,7 @@ TEST(Terms, InputThatOnlyAPartnerWithAHungDiskHasReadLeavesADoubtUntilThatDiskWo
       EXPECT_EQ(doubts_after_end(show, healthy), has_more);
       show.machine(hung).hung = 0;
       show.run_for(15s);
-      EXPECT_FALSE(has_holes(show.machine(healthy).disk));
+      EXPECT_TRUE(is_proved(show.machine(healthy).disk));
     }
   }
 }
@@ -287,7 +290,7 @@ TEST(Terms, AServerThatMissedAllOfOneAndIsNotOrderedOnLeavesNoDoubtIfAWitnessSho
   show.start(kB);
   show.run_for(10s);
   ASSERT_EQ(show.checkers.destroyed(), 0);
-  EXPECT_FALSE(has_holes(show.machine(kA).disk));
+  EXPECT_TRUE(is_proved(show.machine(kA).disk));
 }
 
 }  // namespace

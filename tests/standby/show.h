@@ -18,6 +18,9 @@ inline std::set<SegmentId> ends_in_segments(const Disk& disk) {
   return ends;
 }
 
+inline bool is_proved(const Disk& disk) { return !has_holes(disk) && !awaits_partner(disk); }
+inline bool only_awaits_partner(const Disk& disk) { return !has_holes(disk) && awaits_partner(disk); }
+
 struct Show : Stage {
   explicit Show(const failover::Setup& setup = {}) : Stage(setup) {}
 
@@ -40,13 +43,7 @@ struct Show : Stage {
     swap_disk(host, std::move(disk));
     start(host);
   }
-  // With a goodbye. `unfed` alone is a line that fails.
-  void stop_encoder() {
-    for (const Host host : {kA, kB}) {
-      machine(host).unfed = 1;
-      if (machine(host).server) machine(host).server->partnership().note_goodbye(wall_clock_at(agenda.now()));
-    }
-  }
+  void stop_encoder() { machine(kA).unfed = machine(kB).unfed = 1; }
   void end_event(Host host) {
     machine(host).server->partnership().end_event(agenda.now(), wall_clock_at(agenda.now()));
   }
@@ -64,6 +61,12 @@ struct Show : Stage {
     run_for(span);
     return span - static_cast<int>(checkers.played().size() - before) * kFrameTime;
   }
+  // The other of two servers is started again.
+  void expect_proof_with_partner(Host host) {
+    start(host == kA ? kB : kA);
+    run_for(15s);
+    EXPECT_TRUE(is_proved(machine(host).disk));
+  }
   void heal_and_check() {
     paths = {};
     for (const Host host : {kA, kB}) {
@@ -74,7 +77,7 @@ struct Show : Stage {
   }
 };
 
-// Ends the event there, as run_origin does. Returns whether its export then fails.
+// Ends the event there, as run_origin does. Returns whether its export then has holes.
 inline bool doubts_after_end(Show& show, Host host) {
   Partnership& server = show.machine(host).server->partnership();
   server.member().wish_end();

@@ -88,7 +88,7 @@ TEST(Terms, AnEndedTryWithoutInputLeavesNoDoubtInNewFolders) {
     show.machine(host).unfed = 0;
   }
   start_both(show);
-  EXPECT_FALSE(has_holes(show.machine(kB).disk));
+  EXPECT_TRUE(is_proved(show.machine(kB).disk));
 }
 
 TEST(Terms, AnEndedRehearsalIsAnotherEventInNewFoldersToo) {
@@ -129,7 +129,7 @@ TEST(Terms, TheKeptDiskClosesItsTermThoughTheStreamHasAGap) {
   Show show;
   publish_unseen(show);
   start_both(show);
-  for (const Host host : {kA, kB}) EXPECT_FALSE(has_holes(show.machine(host).disk));
+  for (const Host host : {kA, kB}) EXPECT_TRUE(is_proved(show.machine(host).disk));
 }
 
 TEST(Terms, ALostDiskCostsNothingIfTheStreamIsUnbrokenUntilItsServerIsBack) {
@@ -141,7 +141,7 @@ TEST(Terms, ALostDiskCostsNothingIfTheStreamIsUnbrokenUntilItsServerIsBack) {
   show.run_for(2s);
   show.machine(kA).unfed = show.machine(kB).unfed = 0;
   show.run_for(5s);
-  for (const Host host : {kA, kB}) EXPECT_FALSE(has_holes(show.machine(host).disk));
+  for (const Host host : {kA, kB}) EXPECT_TRUE(is_proved(show.machine(host).disk));
 }
 
 TEST(Terms, ASuccessorWithLaterInputDoesNotVouchWhileAnOriginWithLeaveMayGoOn) {
@@ -203,7 +203,7 @@ TEST(KnownIssue, ATryWithOneServerAndNoInputLeavesADoubtInNewFolders) {
   show.machine(kA).unfed = 0;
   start_both(show);
   ASSERT_FALSE(show.machine(kB).disk.segments.empty());
-  known_issue([&] { EXPECT_FALSE(has_holes(show.machine(kB).disk)); });
+  known_issue([&] { EXPECT_TRUE(is_proved(show.machine(kB).disk)); });
 }
 
 TEST(Terms, AnEmptyDiskThatMeetsAWipedEtcdAndNobodyElseDoesNotVouch) {
@@ -247,7 +247,7 @@ TEST(Terms, AnEndOnASuccessorWithLaterInputLeavesADoubtUntilTheOriginIsBack) {
     EXPECT_EQ(doubts_after_end(show, kB), lag > 0s);
     show.paths = {};
     show.run_for(8s);
-    for (const Host host : {kA, kB}) EXPECT_FALSE(has_holes(show.machine(host).disk));
+    for (const Host host : {kA, kB}) EXPECT_TRUE(is_proved(show.machine(host).disk));
   }
 }
 
@@ -259,7 +259,7 @@ TEST(Terms, SoDoesOneOnASuccessorWhoseInputFellSilentWithTheOrigin) {
   EXPECT_TRUE(doubts_after_end(show, kB));
 }
 
-TEST(Terms, AnEndAfterTheEncoderHasStoppedLeavesNoDoubtThoughTheOriginIsDead) {
+TEST(Terms, AnEndAfterTheEncoderHasStoppedLeavesNoHoleThoughTheOriginIsDead) {
   for (const bool dies_first : {true, false}) {
     Show show;
     show.open();
@@ -271,16 +271,17 @@ TEST(Terms, AnEndAfterTheEncoderHasStoppedLeavesNoDoubtThoughTheOriginIsDead) {
     show.run_for(8s);
     ASSERT_TRUE(show.acts(kB));
     EXPECT_FALSE(doubts_after_end(show, kB)) << dies_first;
+    EXPECT_TRUE(awaits_partner(show.machine(kB).disk)) << dies_first;
   }
 }
 
-TEST(Terms, AnEndWaitsForAReplacedOriginThatWasOrderedOnIfTheEncoderSaidNoGoodbye) {
+TEST(Terms, AnEndWaitsForAReplacedOriginThatWasOrderedOn) {
   Show show;
   show.open();
   order_on_unseen(show);
   show.machine(kB).unfed = 1;
   show.run_for(8s);
-  EXPECT_TRUE(doubts_after_end(show, kB));
+  EXPECT_TRUE(doubts_after_end(show, kB) || awaits_partner(show.machine(kB).disk));
 }
 
 // Nothing tells it from an origin that is cut off, and has that input.

@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kPollPeriod = 250ms;
 constexpr Duration kReadingPeriod = 1s;
 constexpr Duration kShortestHold = 14s;  // Of a request that waits for its verdict.
+constexpr Duration kLongestHold = 15500ms;
 constexpr Duration kLatestRepeat = 30s;
 constexpr Duration kAbsence = 3s;  // Partners that are level say so each second.
 constexpr int kMostSwaps = 20;
@@ -212,6 +213,7 @@ void EventStore::run(const std::stop_token& stop) {
   read_archive();
   for (std::unique_lock lock{mutex_};;) {
     const auto jobs = std::exchange(jobs_, {});
+    if (stop.stop_requested()) leaving_since_ = std::min(leaving_since_, host_now());
     if (jobs.empty() && stop.stop_requested() && !owes_verdict()) return;
     lock.unlock();
     for (const auto& job : jobs) job();
@@ -329,11 +331,13 @@ void EventStore::judge_empty(EventNumber event) {
   }
 }
 
-// A server that exits at the End stays until a request has got its verdict, or nobody asks any more.
+// A server that exits at the End stays until a request has got its verdict, or nobody asks any more. One with
+// holes is answered only when its wait is over.
 bool EventStore::owes_verdict() const {
   return !stop_requested() && std::ranges::any_of(asked_, [&](const auto& each) {
     return events_.ledger.is_closed(each.first) &&
-           (!events_.holes.contains(each.first) || events_.exports(each.first));
+           (!events_.holes.contains(each.first) || events_.exports(each.first) ||
+            host_now() < std::min(each.second, leaving_since_) + kLongestHold);
   });
 }
 

@@ -118,6 +118,7 @@ class EventStore {
   std::map<EventNumber, Instant> unpublished_since_;
   EventNumber entered_ = 0;                        // By this process, last.
   std::vector<std::function<void()>> early_jobs_;  // They wait for the first.
+  Instant leaving_since_ = kNever;
   Instant next_reading_ = kLongAgo;
   Instant seen_level_ = kLongAgo;
   std::string complaint_;

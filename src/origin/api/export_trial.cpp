@@ -36,7 +36,8 @@ ExportTrial::Holes find_holes(const Path& data, std::uint32_t ordinal, const std
                                                 : ExportTrial::Holes{recording.error()};
   const Result<> played = recording->play(
       [&](const Segment&) { return stop.stop_requested() ? fail("the read was stopped") : Result<>{}; });
-  const std::vector<std::string> missing = played ? recording->missing() : std::vector{played.error()};
+  std::vector<std::string> missing = played ? recording->missing() : std::vector{played.error()};
+  if (recording->unheard()) missing.push_back(*recording->unheard());
   return {missing.begin(), missing.end()};
 }
 

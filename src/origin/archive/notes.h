@@ -44,7 +44,7 @@ enum class NoteKind {
   kOpened,  // At this millisecond a server entered an event. Kept input from then on is not the last event's.
   kFree,    // The run that begins with this segment needed no ticket.
   kApart,   // From this millisecond on, a partner was not heard, and may have read input that we lack.
-  kGoodbye,  // At this millisecond an encoder closed its connection, which a line that fails does not.
+  kGoodbye,  // Only older archives have it, and it proves nothing.
   kOldKey,   // At this millisecond a server that missed a change of the stream key admitted an encoder.
   kSpare,    // Only between partners: what a file of spares holds. See origin/failover/host/spare_store.h.
 };

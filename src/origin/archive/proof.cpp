@@ -11,8 +11,6 @@ namespace {
 using enum Doubt::Kind;
 
 constexpr EventTime kForEver = EventTime::max() - 24h;
-// An encoder skips so much by itself.
-constexpr Duration kSkippedFrames = 500ms;
 
 // Of clips.
 struct Extent {
@@ -65,7 +63,6 @@ class Proof {
     }
     for (const Note& note : notes_.cuts_off()) check_cut_off(note);
     for (const Note& note : notes_.unsettled(NoteKind::kBlind)) check_blind(note);
-    for (const Note& note : notes_.unsettled(NoteKind::kApart)) check_apart(EventTime{note.number * 1ms});
     return std::move(doubts_);
   }
 
@@ -341,28 +338,6 @@ class Proof {
     if (event < events_.size() && !began_alone(event)) add(kUnsealed, event, 0, 0);
   }
 
-  // An encoder that says goodbye has stopped for all servers. A line that fails has done so for one.
-  void check_apart(EventTime since) {
-    const auto check = [&](std::size_t event, std::size_t at, EventTime stopped, EventTime until) {
-      const auto goodbye = notes_.of_terms.lower_bound(
-          {NoteKind::kGoodbye, (stopped - kDatingDoubt).time_since_epoch() / 1ms});
-      const bool has_left = goodbye != notes_.of_terms.end() && goodbye->kind == NoteKind::kGoodbye &&
-                            goodbye->number <= until.time_since_epoch() / 1ms;
-      if (stopped >= since && until - stopped > kSkippedFrames && !has_left) add(kUnheard, event, at, 0);
-    };
-    for (std::size_t event = event_at(since); event < events_.size(); ++event) {
-      const Extent extent = of_events_[event];
-      if (extent.empty() || began_alone(event)) continue;
-      for (const std::size_t at : list_.gaps) {
-        if (extent.begin < at && at < extent.end)
-          check(event, at, list_.clips[at - 1].born, list_.clips[at].born);
-      }
-      const std::optional<EventTime> ended = events_[event].end.value_or(Catalog::End{}).time;
-      if (reach_of(event) + kDatingDoubt < ended)
-        check(event, extent.end, reach_of(event), *ended + kMostSkew);
-    }
-  }
-
   [[nodiscard]] const StoredRun* first_run() const {
     return &*std::ranges::min_element(catalog_.runs(), {}, &StoredRun::began);
   }
@@ -417,6 +392,14 @@ class Proof {
 
 std::set<Doubt> find_doubts(const Catalog& catalog, const EditList& list) {
   return Proof{catalog, list}.find();
+}
+
+std::optional<EventTime> unheard_since(const Notes& notes) {
+  std::set<EventTime> times;
+  for (const NoteKind kind : {NoteKind::kApart, NoteKind::kBlind}) {
+    for (const Note& note : notes.unsettled(kind)) times.emplace(note.number * 1ms);
+  }
+  return times.empty() ? std::nullopt : std::optional{*times.begin()};
 }
 
 bool end_is_in_doubt(const Catalog& catalog, const Evidence& evidence) {

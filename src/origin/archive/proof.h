@@ -16,7 +16,6 @@ struct Doubt {
     kMissing,    // Published segments are not here.
     kUncopied,   // A partner stored segments that are not here, and no other version is known to cover them.
     kUnsealed,   // Another origin may have published what the stream lacks here.
-    kUnheard,    // Our input has stopped here without a goodbye, and a silent partner's may have gone on.
     kPruned,     // An event's beginning, or all of it, was removed on request. That fails no export.
     kElsewhere,  // The folder began after another one. That fails no export.
   };
@@ -34,6 +33,10 @@ struct Doubt {
 // which an origin may have published unheard. docs/spec/recording.md has the rules. The list may cover only
 // some of the events, and then only the doubts in their slots count. It owns no file or clock.
 [[nodiscard]] std::set<Doubt> find_doubts(const Catalog& catalog, const EditList& list);
+
+// From then on a partner may have read input that is not here. Nothing in the stream tells whether it has, so
+// no later moment of an event is proved whole.
+[[nodiscard]] std::optional<EventTime> unheard_since(const Notes& notes);
 
 // Whether a partner may have published beyond the newest segment.
 [[nodiscard]] bool end_is_in_doubt(const Catalog& catalog, const Evidence& evidence);

@@ -13,6 +13,8 @@ namespace mixcast {
 struct Place {
   std::size_t clip = 0;
   std::size_t fill = 0;
+
+  auto operator<=>(const Place&) const = default;
 };
 
 // One folder holds the rehearsal, the final and next week's too. An event runs to where the organizer ended

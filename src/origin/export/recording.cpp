@@ -19,10 +19,6 @@ std::string describe(const Doubt& doubt, std::span<const Clip> clips) {
     case Doubt::Kind::kUnsealed:
       return fmt::format(
           "another server may have published more {}, and its disk has not been heard of since", where);
-    case Doubt::Kind::kUnheard:
-      return fmt::format(
-          "the encoder's connection failed {}, and a partner that has not been heard since may have more",
-          where);
     case Doubt::Kind::kUncopied:
       return fmt::format("this server has not copied all that was published {}, as far as segment {}", where,
                          doubt.number);
@@ -136,6 +132,24 @@ std::set<std::string> name_repeats(const EditList& list, std::span<const Clip> p
   return named;
 }
 
+bool had_partners(const Event& event, const Catalog& catalog, const Evidence& evidence) {
+  if (!event.published()) return evidence.company == Evidence::Company::kPartners;
+  return std::ranges::any_of(catalog.runs(), [&](const StoredRun& run) {
+    return slot_of(run.event) == event.first_slot && run.id.term != 0 && !run.had_no_partners();
+  });
+}
+
+// No later input belongs to it.
+EventTime over_at(const Event& event, const Catalog& catalog) {
+  if (!event.published()) {
+    const auto end = catalog.times_of_ends().upper_bound(event.began());
+    return end != catalog.times_of_ends().end() ? *end : EventTime::max();
+  }
+  const std::size_t index = event.first_slot / 2;
+  if (const auto& end = catalog.events()[index].end) return end->time.value_or(event.last_born);
+  return index + 1 < catalog.events().size() ? event.last_born + kLongestBreak : EventTime::max();
+}
+
 Result<> ignore(const Segment& /*segment*/) { return {}; }
 
 }  // namespace
@@ -182,8 +196,7 @@ Result<Recording> Recording::open(const Path& folder, const Excerpt& excerpt, co
   recording.reader_.hold(recording.playlist_);
   excerpt.event.empty() ? recording.name_overrun(catalog)
                         : recording.name_input_beside(excerpt, list, *range, catalog);
-  recording.name_absent_partner(catalog);
-  recording.name_blind_start(catalog);
+  if (!by_numbers) recording.judge_partners(*range, catalog, *evidence);
   recording.judge_end(excerpt, list, *range, catalog, *evidence);
   // The ledger says that it was ended with nothing published, so no segment's end will ever come.
   if (sought->is_closed_unpublished() && catalog.events().empty()) recording.open_end_.reset();
@@ -248,24 +261,18 @@ void Recording::name_input_beside(const Excerpt& excerpt, const EditList& list, 
     remarks_.emplace_back("the input ran on after the event's end; only an export without --event has that");
 }
 
-// An encoder that reaches only that partner leaves no sign here, so this fails nothing.
-void Recording::name_absent_partner(const Catalog& catalog) {
-  const std::vector<Note> notes = catalog.notes().unsettled(NoteKind::kApart);
-  if (notes.empty() || clips_.empty() || catalog.run_below(clips_.back().segment)->had_no_partners()) return;
-  if (const EventTime since{notes.front().number * 1ms}; since <= clips_.back().born)
-    remarks_.push_back(fmt::format("a partner has not been heard since {}", to_local_time(since)));
-}
-
-// A partner that ran before etcd was wiped looks like one that never came, so this fails no ended event.
-void Recording::name_blind_start(const Catalog& catalog) {
-  const std::vector<Note> notes = catalog.notes().unsettled(NoteKind::kBlind);
-  if (notes.empty() || clips_.empty()) return;
-  const EventTime since{notes.front().number * 1ms};
-  if (clips_.back().born < since) return;
-  remarks_.push_back(fmt::format(
-      "etcd had no record of this event at {}, and a partner has not answered since; if that server ran "
-      "before, start it and export again",
-      to_local_time(since)));
+void Recording::judge_partners(const ClipRange& range, const Catalog& catalog, const Evidence& evidence) {
+  const std::optional<EventTime> since = unheard_since(catalog.notes());
+  if (!since || playlist_.empty()) return;
+  const auto is_concerned = [&](const Event& event) {
+    const Place begin = event.keyframes.front().at;
+    if (range.end <= begin || event.end <= range.begin || !had_partners(event, catalog, evidence))
+      return false;
+    return *since <= (range.end < event.end ? playlist_.back().born : over_at(event, catalog));
+  };
+  if (std::ranges::any_of(events_, is_concerned))
+    unheard_ = fmt::format("a partner has not been heard since {}, and may have video that is not here",
+                           to_local_time(*since));
 }
 
 void Recording::name_overrun(const Catalog& catalog) {

@@ -29,8 +29,11 @@ class Recording {
   [[nodiscard]] const std::set<std::string>& holes() const { return holes_; }
   // Likewise, if nothing proves that the recording reaches the end of what was published.
   [[nodiscard]] const std::optional<std::string>& open_end() const { return open_end_; }
-  // Both of those. After play(), the export succeeds just if there is none.
+  // Both of those.
   [[nodiscard]] std::vector<std::string> missing() const;
+  // In the same words, if a partner has not been heard for a part of it. After play(), the export succeeds
+  // just if there is neither this nor anything missing.
+  [[nodiscard]] const std::optional<std::string>& unheard() const { return unheard_; }
   // What the organizer should know, though nothing that was asked for is known to be missing.
   [[nodiscard]] const std::vector<std::string>& remarks() const { return remarks_; }
   // After play(): where video had been lost before the origin got it. That is no hole in what was published.
@@ -49,13 +52,12 @@ class Recording {
   void choose(const EditList& list, const ClipRange& range);
   void name_input_beside(const Excerpt& excerpt, const EditList& list, const ClipRange& range,
                          const Catalog& catalog);
-  void name_absent_partner(const Catalog& catalog);
-  void name_blind_start(const Catalog& catalog);
   void name_overrun(const Catalog& catalog);
   Result<> judge(const Excerpt& excerpt, const EditList& list, const ClipRange& range,
                  const Catalog& catalog);
   Result<> judge_opening(const std::set<Doubt>& doubts, const Claim& opening, const EditList& list,
                          const Catalog& catalog);
+  void judge_partners(const ClipRange& range, const Catalog& catalog, const Evidence& evidence);
   void judge_end(const Excerpt& excerpt, const EditList& list, const ClipRange& range, const Catalog& catalog,
                  const Evidence& evidence);
   void note_damage_in(const ClipRange& range, const EditList& list, const Catalog& catalog,
@@ -72,6 +74,7 @@ class Recording {
   std::set<std::string> holes_;
   std::set<std::string> guesses_;  // The holes that are only seams without a proof.
   std::optional<std::string> open_end_;
+  std::optional<std::string> unheard_;
   std::vector<std::string> remarks_;
   std::set<EventTime> input_gaps_;
   std::vector<Event> events_;

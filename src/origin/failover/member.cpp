@@ -63,6 +63,8 @@ void Member::advance(Instant now, const Fitness& health) {
   note_terms(now, health.clock);
   widen_horizon(now);
   detour_.advance(now, election_.clearance().waiting(), partners_.all());
+  is_meeting_ = has_missed_partner() &&
+                std::ranges::all_of(partners_.all(), [&](const Partner& each) { return each.alive(now); });
   State told = state();
   told.receipt = receipt(now);
   told.incomplete = incomplete();

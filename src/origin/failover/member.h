@@ -74,9 +74,12 @@ class Member {
   [[nodiscard]] EventId newest_event() const { return completeness_.newest_event(); }
   // Whether more time with its partners may add to its archive, or settle a doubt.
   [[nodiscard]] bool incomplete() const {
-    return completeness_.incomplete() || !copier_.shelf().notes().cuts_off().empty();
+    return completeness_.incomplete() || !copier_.shelf().notes().cuts_off().empty() || is_meeting_;
   }
-  // The same, less the doubts that etcd has answered.
+  [[nodiscard]] bool has_missed_partner() const {
+    return !copier_.shelf().notes().unsettled(NoteKind::kApart).empty();
+  }
+  // As incomplete(), less the doubts that etcd has answered.
   [[nodiscard]] bool may_lack_segments() const {
     return completeness_.incomplete() ||
            std::ranges::count(copier_.shelf().notes().cuts_off(), EventTime{}, &Note::time) > 0;
@@ -131,6 +134,7 @@ class Member {
   SegmentId last_owed_ = 0;
   Serving serving_;
   EventNumber noted_event_ = 0;
+  bool is_meeting_ = false;  // Every partner is heard, and the archive has yet to say so.
   bool rests_ = false;
   bool wants_end_ = false;
   bool end_is_ordered_ = false;

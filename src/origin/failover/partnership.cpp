@@ -66,16 +66,6 @@ void Partnership::add_cut(Instant now, Cut cut) {
   health_.last_input = now;
 }
 
-// An input that ends by itself has said goodbye.
-void Partnership::end_input() {
-  if (!std::exchange(health_.input_ended, true) && !member_.wants_end() && health_.clock)
-    note_goodbye(*health_.clock);
-}
-
-void Partnership::note_goodbye(EventTime time) {
-  member_.copier().note_term({NoteKind::kGoodbye, time.time_since_epoch() / 1ms});
-}
-
 void Partnership::note_viewer_reached(Instant sent) {
   has_tracker_ = true;
   health_.reached_viewers = std::max(health_.reached_viewers, sent);
@@ -325,8 +315,10 @@ void Partnership::end_event(Instant now, EventTime time) {
   member_.advance(now, health_);
 }
 
-// A standby leaves once both archives are whole, and it has offered the input that it kept.
+// A standby leaves once both archives are whole, and it has offered the input that it kept. One that was
+// started just before the End gets a moment to be heard.
 bool Partnership::stays_for_copies(Instant now) const {
+  if (member_.has_missed_partner() && ended_at_ > now - 2 * standby::kSilence) return true;
   return ended_at_ > now - kLongestStay &&
          member_.find(now, [](const State& each) { return !each.rests; }) != nullptr;
 }

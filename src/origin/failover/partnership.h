@@ -31,9 +31,7 @@ class Partnership final : public Node {
   void align_timestamps(Cut& cut) { feed_.align_timestamps(cut); }
   // Only while !has_cut(): an acting origin that cannot keep up leaves its input where it is bounded.
   void add_cut(Instant now, Cut cut);
-  void end_input();
-  // The encoder has closed its connection, so that no silent partner can have more of it.
-  void note_goodbye(EventTime time);
+  void end_input() { health_.input_ended = true; }
   // When a packet left this server's own tracker that a viewer has answered.
   void note_viewer_reached(Instant sent);
   // For as long as it acts and has neighbors: when one was last heard.

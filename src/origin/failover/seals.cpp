@@ -268,7 +268,7 @@ void Seals::watch_input(const View& view) {
   }
 }
 
-// A partner that is silent may be cut off, and still have the encoder. The export judges what that may cost.
+// A partner that is silent may be cut off, and still have the encoder.
 void Seals::watch_partners(const View& view) {
   if (view.own.role != Role::kActing || copier_.has_unstored(NoteKind::kApart) ||
       !notes().unsettled(NoteKind::kApart).empty())
