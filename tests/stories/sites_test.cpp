@@ -51,6 +51,20 @@ TEST(Sites, AnOfficeTakesFewCopiesWhileItsDesksFail) {
   EXPECT_LT(mesh.report()["sites"][0]["out"]["copies"], 1);
 }
 
+// The origin has upload for four copies, so most must be fed from an office.
+TEST(Sites, OfficesFeedThoseWhomNobodyElseCan) {
+  for (const auto& [desks, homes] : {std::pair{6, 0.0}, {4, 0.0}, {8, 0.2}}) {
+    const std::string toml = fmt::format(R"(
+      origin = {{min_upload_kbps = 10000, upload_kbps_per_viewer = 0}}
+      audience.class = [{{name = 'home', share = {}, nat = 'port_restricted', upload_kbps = [500, 1000]}},
+        {{name = 'office', share = {}, nat = 'port_restricted', per_address = {}, lan = 'open', access_ms = [1, 2], upload_kbps = [5e4, 9e4], download_kbps = [5e4, 9e4]}}])",
+                                         homes, 1 - homes, desks);
+    Mesh mesh({.viewers = 48, .bitrate_kbps = 1000, .toml = toml, .own_delays = true});
+
+    EXPECT_TRUE(mesh.kept_promises()) << desks;
+  }
+}
+
 // Thirty desks among twenty homes. The event has two edges.
 Mesh office_with(std::string_view desks, std::string_view events) {
   static std::string toml;
@@ -82,6 +96,22 @@ TEST(Sites, NativeViewersTakeFewCopiesWhileTheirDesksFail) {
 
 TEST(Sites, BrowsersTakeFewCopiesWhileTheirDesksFail) {
   expect_few_copies(office_with("lan = 'open', client = 'browser'", kDesksFail));
+}
+
+TEST(Sites, ADeskWhoseMatesAllDieTurnsToTheEdge) {
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    Mesh mesh({.viewers = 14,
+               .seed = seed,
+               .duration = 60s,
+               .bitrate_kbps = 1000,
+               .toml = R"(
+      edges = {count = 1, upload_kbps_per_viewer = 6000}
+      audience.class = [{name = 'office', nat = 'port_restricted', per_address = 99, lan = 'open', access_ms = [1, 2], upload_kbps = [5e4, 9e4], download_kbps = [5e4, 9e4]}]
+      event = [{at_s = 25, action = 'crash', share = 0.93}])",
+               .own_delays = true});
+
+    EXPECT_TRUE(mesh.kept_promises()) << seed;
+  }
 }
 
 TEST(Sites, NativeViewersOutlastTheirInHouseEdgeAndReturnToIt) {

@@ -210,9 +210,9 @@ bool Fetcher::plan(Instant now, const Situation& situation) {
     supplier.queued += share.units;
     // A supplier drops a push that has waited longer, whatever pace it claims.
     const Duration queue = std::min(supplier.packet_time * supplier.queued, tuning::kLiveAge);
-    order(now, *neighbors[share.supplier], shortfalls[share.need], share.units,
-          option->wait - penalties[share.supplier] -
-              neighbors_.lan().toll(neighbors[share.supplier]->is_mate) + queue);
+    order(
+        now, *neighbors[share.supplier], shortfalls[share.need], share.units,
+        option->wait - penalties[share.supplier] - neighbors_.lan().toll(*neighbors[share.supplier]) + queue);
   }
   return true;
 }
@@ -374,7 +374,7 @@ std::optional<Duration> Fetcher::wait_for(Instant now, const Neighbor& neighbor,
   const bool can_wait =
       shortfall.slack && (*shortfall.slack > 2 * kEdgeToll || now - want.born < neighbors_.slack());
   return neighbor.path.round_trip() + neighbor.offer.packet_time + neighbor.path.penalty() + *more +
-         (busy ? kBusy : 0ms) + (hub ? kHubQueue : 0ms) + neighbors_.lan().toll(neighbor.is_mate) +
+         (busy ? kBusy : 0ms) + (hub ? kHubQueue : 0ms) + neighbors_.lan().toll(neighbor) +
          (neighbors_.is_edge(neighbor.peer) && can_wait ? kEdgeToll : 0ms);
 }
 

@@ -189,7 +189,7 @@ Duration Lanes::cost(Instant now, wire::Lane lane) const {
   if (supplier == nullptr || urgent(now, lane)) return kMaxDelay;
   const Duration offered = supplier->offer.lanes[lane].age.value_or(0ms) + supplier->path.one_way();
   const Duration age = std::max(lanes_[lane].age(now), offered) + wait_for_window(*supplier, lane) +
-                       neighbors_.lan().toll(supplier->is_mate);
+                       neighbors_.lan().toll(*supplier);
   if (neighbors_.is_backup_edge(supplier->peer)) return age + 2 * edge_toll(0, slack_);
   if (current->standing != Standing::kCrowded) return age;
   return age +

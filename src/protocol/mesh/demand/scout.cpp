@@ -257,7 +257,7 @@ void Scout::prune(Instant now) {
   const auto uselessness = [&](const Neighbor& neighbor) {
     const bool offers = neighbor.offer.urgent_room > 0 && neighbor.holdings.newest != 0;
     return neighbor.path.round_trip() + neighbor.offer.decode_age / 2 + neighbor.path.penalty() +
-           (offers ? 0ms : 100ms) + lan.toll(neighbor.is_mate);
+           (offers ? 0ms : 100ms) + lan.toll(neighbor);
   };
   for (const Neighbor* neighbor : neighbors_.all()) {
     if (!is_idle(now, *neighbor)) continue;

@@ -2,6 +2,7 @@
 
 #include "base/random.h"
 #include "base/subnet.h"
+#include "protocol/mesh/tuning.h"
 
 namespace mixcast {
 namespace {
@@ -13,6 +14,8 @@ constexpr Duration kToll = 1s;
 // More than a household, which can share like any home.
 constexpr int kCrowd = 4;
 constexpr Duration kMemory = 10s;
+// Whoever hears no mate for so long is on its own, and may have no link to anybody else.
+constexpr Duration kAlone = tuning::kIdleStatusPeriod + 200ms;
 // To turn to when an importer fails, in an event without edges.
 constexpr int kSpareOutsiders = 2;
 // For those next in line to replace an importer. The others then follow within as long again.
@@ -46,13 +49,15 @@ void Lan::tick(Instant now, PeerId self, const Neighbors& neighbors, int servers
   began_ = std::min(began_, now);
   mates_ = 0;
   outsiders_ = -servers;
+  bool hears_mate = false;
   for (const Neighbor* neighbor : neighbors) {
     outsiders_ += !neighbor->is_mate;
+    hears_mate = hears_mate || (neighbor->is_mate && now - neighbor->path.heard() < kAlone);
     mates_ += neighbor->is_mate && neighbor->offer.packet_time > 0ms;
   }
   if (mates_ >= kCrowd || (mates_ > 0 && place_ && (place_->in_house || place_->has_crowd)))
     crowded_until_ = now + kMemory;
-  is_crowded_ = now < crowded_until_;
+  is_crowded_ = now < crowded_until_ && hears_mate;
   if (imports() || std::ranges::any_of(lanes_, &Lane::is_next_in_line)) near_line_ = now;
   if (std::ranges::none_of(lanes_, [](const Lane& lane) { return lane.importer.rank == 0; })) supplied_ = now;
 }
@@ -76,18 +81,27 @@ void Lan::note_supplier(Instant now, wire::Lane lane, const Neighbor* supplier, 
   }
 }
 
-void Lan::describe(wire::Offer& offer) const {
+void Lan::describe(const Neighbor& to, wire::Offer& offer) const {
+  if (!to.is_mate && !is_crowded_) return;
   std::ranges::transform(lanes_, offer.importers.emplace().begin(), &Lane::importer);
 }
 
 Duration Lan::toll(bool from_mate) const { return (mates_ > 0 || is_crowded_) && !from_mate ? kToll : 0ms; }
+
+Duration Lan::toll_to_leave(const Neighbor& supplier) {
+  return !supplier.is_mate && supplier.offer.importers ? kToll : 0ms;
+}
+
+Duration Lan::toll(const Neighbor& supplier) const {
+  return toll(supplier.is_mate) + toll_to_leave(supplier);
+}
 
 // Two importers that moved under each other at once would both be cut off. So only the lower rank does.
 Duration Lan::toll(const Neighbor& supplier, wire::Lane lane) const {
   const Lane& mine = lanes_[lane];
   const bool outranks = mine.importer.is_self && mine.passes_on && supplier.offer.importers &&
                         (*supplier.offer.importers)[lane].rank <= mine.importer.rank;
-  return supplier.is_mate && outranks ? 2 * kToll : toll(supplier.is_mate);
+  return supplier.is_mate && outranks ? 2 * kToll : toll(supplier);
 }
 
 // If all went outside when a lane breaks, they would fill the line, and break the other lanes too.

@@ -25,19 +25,22 @@ class Lan {
   void set_streamed(bool is_streamed) { is_streamed_ = is_streamed; }
   // With each tick. Null while the lane has none.
   void note_supplier(Instant now, wire::Lane lane, const Neighbor* supplier, bool passes_on);
-  // For a mate.
-  void describe(wire::Offer& offer) const;
+  void describe(const Neighbor& to, wire::Offer& offer) const;
 
   // How much later than it is anything counts that would cross the shared line.
   [[nodiscard]] Duration toll(bool from_mate) const;
+  // A stranger in a crowd of its own is dearer still. It serves only those who find nobody else.
+  [[nodiscard]] Duration toll(const Neighbor& supplier) const;
   [[nodiscard]] Duration toll(const Neighbor& supplier, wire::Lane lane) const;
+  [[nodiscard]] static Duration toll_to_leave(const Neighbor& supplier);
   // For a lane that has been without a supplier for so long.
   [[nodiscard]] bool may_order(const Neighbor& supplier, wire::Lane lane, Duration lacking) const;
   [[nodiscard]] bool may_repair_from(const Neighbor& supplier, Duration age, bool has_it) const;
 
-  // So many share the line that each must spare it: it feeds no outsider, and keeps few links to them.
+  // So many share the line that each must spare it: it is an outsider's last choice, and keeps few links to
+  // them.
   [[nodiscard]] bool is_crowded() const { return is_crowded_; }
-  // It must not take a relay's place outside, since it would pass nothing on there.
+  // It must not take a relay's place outside, since it would pass little on there.
   [[nodiscard]] bool bids_as_leaf() const { return is_crowded_ && !(place_ && place_->in_house); }
   [[nodiscard]] bool wants_mates() const;
   // Whether a link to one more viewer outside, or to the edge, is worth its statuses on the shared line.

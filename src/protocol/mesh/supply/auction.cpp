@@ -97,13 +97,6 @@ void Auction::give_up(Instant now, const Neighbor& holder, wire::Lane lane) {
   last_loss_ = now;
 }
 
-void Auction::bar(Instant now, const Neighbor& holder, wire::Lane lane) {
-  Place& place = *std::ranges::find_if(places_, held_by(holder, lane));
-  if (std::exchange(place.standing, Standing::kEvicted) == Standing::kEvicted) return;
-  place.since = now;
-  neighbors_.send_status(holder);
-}
-
 void Auction::settle(Instant now) {
   drop_lapsed(now);
   if (!std::ranges::is_sorted(places_, ranks_before)) std::ranges::sort(places_, ranks_before);

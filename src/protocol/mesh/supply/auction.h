@@ -88,8 +88,6 @@ class Auction {
   void evict(Instant now, const Neighbor& holder, wire::Lane lane);
   // Removes a place whose holder is taken for dead.
   void give_up(Instant now, const Neighbor& holder, wire::Lane lane);
-  // Evicts the holder, with the usual grace.
-  void bar(Instant now, const Neighbor& holder, wire::Lane lane);
   // Ranks the places, drops those whose time is up, and tells all whose standing has changed.
   void settle(Instant now);
   // Drops one evicted place at once, or else one that ends: its end may be as far off as its holder likes.

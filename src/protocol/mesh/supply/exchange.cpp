@@ -271,11 +271,12 @@ void Exchange::handle_wish(const Neighbor& from, const wire::Wish& wish) {
     const auto& age = offer.age;
     const bool affordable = offer.affordable(wish.bid) || (wish.urgent && other->offer.urgent_room > 0);
     if (other == &from || !age || !affordable || neighbors_.suspects(*other, Cadence::kStatus)) continue;
-    const Duration merit = *age + other->path.penalty() +
-                           std::max(other->path.one_way(), from.path.one_way()) +
+    // A crowd's lane leaves its line only at a toll.
+    const Duration late = *age + other->path.penalty() + Lan::toll_to_leave(*other);
+    const Duration merit = late + std::max(other->path.one_way(), from.path.one_way()) +
                            neighbors_.lan().toll(other->is_mate == from.is_mate);
-    leads.emplace_back(merit, wire::Lead{wish.lane, neighbors_.contact(*other), *age + other->path.penalty(),
-                                         other->path.round_trip()});
+    leads.emplace_back(merit,
+                       wire::Lead{wish.lane, neighbors_.contact(*other), late, other->path.round_trip()});
   }
   std::ranges::stable_sort(leads, {}, [](const auto& lead) { return lead.first; });
   leads.resize(std::min(leads.size(), kLeads));

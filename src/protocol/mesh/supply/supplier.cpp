@@ -48,18 +48,9 @@ void Supplier::tick(Instant now, Rate capacity, Rate control) {
   sealing_ = std::ranges::any_of(auction(0).places(), [](const auto& place) { return place.order.sealed; });
   sole_supplier_ = std::ranges::count(neighbors_.all(), kAllLanes, &Neighbor::served_lanes) > 0;
   policy_.tick(auctions_);
-  if (neighbors_.lan().is_crowded()) evict_outsiders(now);
   set_room(now);
   for (Auction& each : auctions_) each.settle(now);
   if (news_ && now >= next_news_ && free_places() > 0) spread_news(now);
-}
-
-void Supplier::evict_outsiders(Instant now) {
-  for (const Neighbor* neighbor : neighbors_.all()) {
-    for (wire::Lane lane = 0; lane < wire::kLanes && !neighbor->is_mate; ++lane) {
-      if (auction(lane).find(*neighbor, lane) != nullptr) auction_for(lane).bar(now, *neighbor, lane);
-    }
-  }
 }
 
 wire::Orders Supplier::handle_orders(Instant now, const Neighbor& from, const wire::Orders& orders) {
@@ -88,7 +79,7 @@ wire::Orders Supplier::handle_orders(Instant now, const Neighbor& from, const wi
 
 void Supplier::describe(Instant now, const Neighbor& to, wire::Status& status) {
   status.offer = offer(now, to);
-  if (to.is_mate) neighbors_.lan().describe(status.offer);
+  neighbors_.lan().describe(to, status.offer);
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     if (const Auction::Place* place = auction(lane).find(to, lane)) {
       status.grants.push_back({lane, place->order.serial, place->standing, feeds_[lane].path});
@@ -137,7 +128,6 @@ int Supplier::booked() const {
 }
 
 bool Supplier::shuts_out(const Neighbor& neighbor) const {
-  if (neighbors_.lan().is_crowded() && !neighbor.is_mate) return true;
   if (!sole_supplier_ || neighbor.offer.plays) return false;
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     const bool has_lane = wire::contains(lanes_of(neighbor), lane) || neighbor.offer.lanes[lane].age;
@@ -166,7 +156,6 @@ void Supplier::clear_path(Instant now, const Neighbor& neighbor) {
 
 bool Supplier::can_supply(const Neighbor& neighbor, wire::Lane lane) const {
   const Feed& feed = feeds_[lane];
-  if (neighbors_.lan().is_crowded() && !neighbor.is_mate) return false;
   // Whoever passes the lane on toward us must not get it back. An edge never orders from us, and needs our
   // offer to give leads.
   return feed.age && credits_[neighbor].allows(lane, lanes_of(neighbor)) &&

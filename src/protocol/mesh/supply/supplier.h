@@ -52,7 +52,6 @@ class Supplier {
   [[nodiscard]] bool can_supply(const Neighbor& neighbor, wire::Lane lane) const;
   [[nodiscard]] wire::Offer offer(Instant now, const Neighbor& to) const;
 
-  void evict_outsiders(Instant now);
   void spread_news(Instant now);
   [[nodiscard]] bool tops_slow_movers() const;
   void set_room(Instant now);
