@@ -1,6 +1,7 @@
 #include "edge/http/stream_backlogs.h"
 
 #include <algorithm>
+#include <array>
 
 #include "base/segment.h"
 
@@ -22,8 +23,18 @@ void Backlogs::set_paces(Instant now, const Paces& paces) {
   paces_ = paces;
 }
 
-void Backlogs::add(Id id, Need need, std::int64_t bytes) {
-  waiting_.insert(std::ranges::upper_bound(waiting_, need, {}, &Waiting::need), {id, need, bytes});
+Duration Backlogs::longest_wait(Need need) {
+  constexpr std::array<Duration, 3> kByNeed{1500ms, 1200ms, 700ms};
+  return kByNeed[static_cast<std::size_t>(need)];
+}
+
+std::vector<Backlogs::Waiting>::const_iterator Backlogs::place_for(Instant now, Need need) const {
+  const auto stays_ahead = [&](const Waiting& each) { return each.need <= need || now >= each.yields_until; };
+  return std::find_if(waiting_.rbegin(), waiting_.rend(), stays_ahead).base();
+}
+
+void Backlogs::add(Instant now, Id id, Need need, std::int64_t bytes) {
+  waiting_.insert(place_for(now, need), {id, need, bytes, now + longest_wait(need)});
 }
 
 void Backlogs::remove(Id id) {
@@ -33,8 +44,9 @@ void Backlogs::remove(Id id) {
 void Backlogs::note_sent(Instant now, Id id, std::int64_t bytes) {
   unsent_ = unsent(now) + bytes;
   counted_ = now;
-  if (!waiting_.empty() && waiting_.front().id == id)
-    waiting_.front().bytes = std::max<std::int64_t>(waiting_.front().bytes - bytes, 0);
+  if (waiting_.empty() || waiting_.front().id != id) return;
+  waiting_.front().bytes = std::max<std::int64_t>(waiting_.front().bytes - bytes, 0);
+  waiting_.front().yields_until = now;
 }
 
 std::optional<Backlogs::Id> Backlogs::next(Instant now) const {
@@ -49,7 +61,8 @@ bool Backlogs::has_time_for_live(Instant now) const {
 Duration Backlogs::wait(Instant now, Need need) const {
   if (!paces_) return 0ms;
   std::int64_t bytes = 0;
-  for (const Waiting& each : waiting_) bytes += each.need <= need ? each.bytes : 0;
+  for (auto each = waiting_.begin(), place = place_for(now, need); each != place; ++each)
+    bytes += each->bytes;
   const Rate left{pace_of(need).bits_per_second - paces_->live.bits_per_second};
   return pace_of(need).time_for(unsent(now)) + left.time_for(bytes);
 }

@@ -28,7 +28,8 @@ class Backlogs {
 
   // Until then, nothing waits.
   void set_paces(Instant now, const Paces& paces);
-  void add(Id id, Need need, std::int64_t bytes);
+  // A greater need passes those that have not begun, but only for as long as they were promised at most.
+  void add(Instant now, Id id, Need need, std::int64_t bytes);
   void remove(Id id);
   // For all that the streams send.
   void note_sent(Instant now, Id id, std::int64_t bytes);
@@ -39,21 +40,25 @@ class Backlogs {
   [[nodiscard]] bool has_time_for_live(Instant now) const;
   // Until a new one would begin.
   [[nodiscard]] Duration wait(Instant now, Need need) const;
+  // A page that would wait for longer is better off at another edge.
+  [[nodiscard]] static Duration longest_wait(Need need);
 
  private:
   struct Waiting {
     Id id = 0;
     Need need{};
     std::int64_t bytes = 0;
+    Instant yields_until;
   };
 
+  [[nodiscard]] std::vector<Waiting>::const_iterator place_for(Instant now, Need need) const;
   [[nodiscard]] Rate pace_of(Need need) const;
   [[nodiscard]] Rate pace() const {
     return pace_of(waiting_.empty() ? Need::kToGoOn : waiting_.front().need);
   }
   [[nodiscard]] std::int64_t unsent(Instant now) const;
 
-  std::vector<Waiting> waiting_;  // By need, and then as they came.
+  std::vector<Waiting> waiting_;  // In their turns.
   std::optional<Paces> paces_;
   std::int64_t unsent_ = 0;  // Of what has been handed on, if it left at pace().
   Instant counted_ = kLongAgo;
