@@ -101,6 +101,14 @@ TEST_F(EventReport, OfAPastEventIsCompleteOnlyIfTheServerSawItsEnd) {
   EXPECT_TRUE(Chronicle::parse(report_.stored())->is_complete(false));
 }
 
+TEST_F(EventReport, OfTheLastReleaseIsNotCalledIncomplete) {
+  pass(10);
+  json released = json::parse(report_.stored());
+  ASSERT_EQ(released.erase("closed") + released.erase("lacks_start"), 2);
+
+  EXPECT_TRUE(Chronicle::parse(released.dump())->is_complete(false));
+}
+
 TEST_F(EventReport, ViewersTimeIncludesWhatWasPlayedWhileTheServerWasAway) {
   pass(11);
   pass(30, false);

@@ -57,7 +57,7 @@ Result<Chronicle> Chronicle::parse(std::string_view stored) try {
   Chronicle read;
   read.step_s_ = std::clamp<std::int64_t>(file.at("step_s"), 1, INT32_MAX);
   read.lacks_start_ = file.value("lacks_start", false);
-  read.is_closed_ = file.value("closed", false);
+  read.is_closed_ = file.value("closed", true);  // b2691eab did not say.
   for (const json& entry : file.at("steps")) {
     Step& step = read.steps_[entry.at(0)];
     step.seconds = entry.at(1);
