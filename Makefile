@@ -79,7 +79,7 @@ OPEN = $(wildcard scenarios/hard/open/*.toml)
 STILL_BROKEN = scenarios/hard/open/seed-2618.toml
 SIMULATE = nice tools/simulate-all $(BUILD)/bin/mixcast-lab $(JOBS)
 SHUFFLES = nice tools/simulate-shuffles $(BUILD)/bin/mixcast-lab $(JOBS)
-simulate: simulate-large simulate-arena simulate-saved simulate-known
+simulate: simulate-large simulate-arena simulate-saved simulate-known simulate-bad-days
 
 simulate-saved: all
 	$(SIMULATE) "--delay-ms 1800" $(SAVED)
@@ -96,6 +96,11 @@ simulate-known: all
 
 simulate-arena: all
 	KNOWN_ISSUE=sometimes MOST_PERCENT=3 $(SIMULATE) "--viewers 200" scenarios/arena.toml
+
+# The bounds are the damage that docs/open-bugs.md lists.
+simulate-bad-days: all
+	KNOWN_ISSUE=sometimes MOST_PERCENT=46 $(SIMULATE) "" scenarios/bad-days/edge-dies-in-a-crowd.toml
+	KNOWN_ISSUE=sometimes MOST_PERCENT=10 $(SIMULATE) "--viewers 120" $(patsubst %,scenarios/bad-days/%.toml,half-the-upload region-returns)
 
 simulate-large: all
 	@if [ "$$(nproc)" -ge 16 ]; then \

@@ -30,7 +30,7 @@ endfunction()
 set(longest_stories
   Overload.IsShedAndAll Overload.JoinersGetTheirTurn Alarmists.DoNotTurnMixingOff/200 Strain.HostsThatAreShortOfCpu
   Stalls.TheTopOfEveryLane Stalls.AHiccupEverywhere Stalls.ViewersComeBackFromPauses Pests.FalseDeadlines Gang.ThatCameFirst
-  Succession.NoSegmentIsLostWhenEveryRootLeaves Succession.NoSegmentIsLostWhenEveryRootCrashes Small/Stuffing)
+  Succession.NoSegmentIsLostWhenEveryRootLeaves Succession.NoSegmentIsLostWhenEveryRootCrashes Small/Stuffing AFullEdgeServesEveryCrowd)
 list(JOIN longest_stories | longest_stories)
 
 # Each takes over 100 s.

@@ -1,4 +1,5 @@
 #include "tests/stories/harness.h"
+#include "tests/support/known_issue.h"
 
 namespace mixcast::lab {
 namespace {
@@ -26,8 +27,15 @@ TEST(FullEdge, RefusesJoinersAndServesThoseWhoWatch) {
   EXPECT_NEAR(mesh.figure("retry_later_share"), 0.5, 0.2);
 }
 
+struct Crowd {
+  double long_stretches = 0;
+  bool skips = false;
+
+  [[nodiscard]] bool is_served() const { return long_stretches >= 14 && !skips; }
+};
+
 // The edge carries about half of the phones, and they come within five seconds.
-bool crowd_displaces_a_viewer(std::uint64_t seed) {
+Crowd crowd_at(std::uint64_t seed) {
   Mesh mesh({.viewers = 36,
              .seed = seed,
              .duration = 50s,
@@ -41,17 +49,22 @@ bool crowd_displaces_a_viewer(std::uint64_t seed) {
                         {name = 'cell', share = 0.5, client = 'phone', nat = 'symmetric'}]
       event = [{at_s = 4, over_s = 5, action = 'join', share = 0.9}])",
              .own_delays = true});
-  EXPECT_GE(mesh.figure("long_stretches"), 14) << seed;
   EXPECT_GE(mesh.figure("on_time"), 0.9) << seed;
-  return mesh.figure("worst_on_time") < 0.99;
+  return {mesh.figure("long_stretches"), mesh.figure("worst_on_time") < 0.99};
 }
 
 TEST(FullEdge, ThoseWhoWatchKeepTheirPlacesInACrowd) {
-  for (std::uint64_t seed = 1; seed <= 8; ++seed) EXPECT_FALSE(crowd_displaces_a_viewer(seed)) << seed;
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) EXPECT_TRUE(crowd_at(seed).is_served()) << seed;
 }
 
 TEST(FullEdge, LetsNoViewerSkipInACrowd) {
-  for (std::uint64_t seed = 19; seed < 35; ++seed) EXPECT_FALSE(crowd_displaces_a_viewer(seed)) << seed;
+  for (std::uint64_t seed = 19; seed < 35; ++seed) EXPECT_TRUE(crowd_at(seed).is_served()) << seed;
+}
+
+TEST(KnownIssue, AFullEdgeServesEveryCrowd) {
+  std::uint64_t seed = 132;
+  while (seed < 280 && crowd_at(seed).is_served()) ++seed;
+  known_issue([&] { EXPECT_EQ(seed, 280); });
 }
 
 }  // namespace
