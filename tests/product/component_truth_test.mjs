@@ -55,6 +55,19 @@ story("it has words while its server is down, follows a redirect, and knows when
   assert.deepEqual(await player((element) => [element.ticket, element.state]), ["", "live"]);
 });
 
+story("it does not call a frame live that has fallen silent, and loads it again as the fan had it", async (show) => {
+  await broadcastLoop(show);
+  const { page, player, becomes } = await visitSite(show, `src="${show.page}" muted`);
+  await becomes("live");
+  await player((element) => (element.volume = 0.5));
+  await until("it has that volume", () => player(({ volume }) => volume === 0.5));
+  await player((element) => ((window.states = []), element.addEventListener("statechange", () => window.states.push(element.state))));
+  await page.frames()[1].goto("about:blank"); // As silent as a crashed one, whichever process it has.
+  await until("it has given the frame up", () => player(() => window.states.includes("joining")));
+  await becomes("live");
+  assert.deepEqual(await player(({ volume, muted }) => [window.states[0], volume, muted]), ["buffering", 0.5, true]);
+});
+
 story("the waiting screen invites a click, and the fan's pick outlasts the site's attributes", async (show) => {
   await show.broadcast("--input", `udp://${show.origin}:5000`, "--no-port-mapping");
   const { page, becomes, frame } = await visitSite(show, `src="${show.page}" language="fra" captions="CC1"`, { ...PHONE, script: withoutClick });

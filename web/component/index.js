@@ -20,6 +20,10 @@ const players = new Set(); // Those in the document.
 
 const LOAD_LIMIT_MS = 20_000;
 const REPORT_LIMIT_MS = 2000; // After that, a frame that has loaded and not reported holds the browser's error page.
+// A frame speaks each second until it crashes. Looks are counted, since a site that was itself held up has yet to hear it.
+const LOOK_MS = 500;
+const SILENT_LOOKS = { still: 4, lost: 12, lostWhileHidden: 150 };
+const PLAYING = ["live", "rewound", "replay", "listening"];
 
 // The ticket goes after the "#", which a browser sends to no server.
 function withTicket(src, ticket) {
@@ -60,6 +64,9 @@ export class MixcastPlayer extends (globalThis.HTMLElement ?? Object) {
   #place; // The `currentTime` at which a new frame of the same event is to go on.
   #borrowed; // What the frame has taken out of storage until it goes.
   #retry;
+  #watch;
+  #silentLooks = 0;
+  #stateBeforeSilence;
 
   constructor() {
     super();
@@ -172,10 +179,10 @@ export class MixcastPlayer extends (globalThis.HTMLElement ?? Object) {
     if (this.#link && !this.#wishes && keep(this.#link, {})?.sharing === false) this.#ask({ sharing: false });
   };
 
-  #load() {
+  #load(isLost = false) {
     const isWebLink = /^https?:\/\//i.test(this.src);
     const link = this.isConnected && isWebLink ? withTicket(this.src, this.ticket) : null;
-    if (link && this.#link === link) return;
+    if (link && this.#link === link && !isLost) return;
     this.#giveBack();
     const isSameEvent = link && this.#link && withTicket(link, "-") === withTicket(this.#link, "-");
     const { paused, muted, volume, quality, language, captions, wishes } = this.#report;
@@ -191,6 +198,8 @@ export class MixcastPlayer extends (globalThis.HTMLElement ?? Object) {
 
   #openFrame() {
     clearTimeout(this.#retry);
+    clearInterval(this.#watch);
+    this.#stateBeforeSilence = undefined;
     this.#frame.remove();
     this.#stats = null;
     if (!this.#link) return;
@@ -208,6 +217,13 @@ export class MixcastPlayer extends (globalThis.HTMLElement ?? Object) {
       this.#take({ ...this.#framed, state: "unreachable" });
     }, ms);
   }
+
+  #lookAtFrame = () => {
+    if (++this.#silentLooks > SILENT_LOOKS[document.hidden ? "lostWhileHidden" : "lost"]) return this.#load(true);
+    if (this.#silentLooks <= SILENT_LOOKS.still || document.hidden || !PLAYING.includes(this.#framed.state)) return;
+    this.#stateBeforeSilence = this.#framed.state;
+    this.#take({ ...this.#framed, state: "buffering" });
+  };
 
   #giveBack = () => {
     if (this.#borrowed) keep(this.#link, { borrowed: this.#borrowed });
@@ -227,6 +243,9 @@ export class MixcastPlayer extends (globalThis.HTMLElement ?? Object) {
 
   #hear = ({ source, data }) => {
     if (!this.#link || source !== this.#frame.contentWindow) return;
+    const state = this.#stateBeforeSilence;
+    [this.#silentLooks, this.#stateBeforeSilence] = [0, undefined];
+    if (state && !data?.mixcast) this.#take({ ...this.#framed, state });
     if (data?.mixcastStore) keep(this.#link, data.mixcastStore);
     if (data?.mixcastStore?.sharing === false) for (const player of players) player.#followSharing();
     this.#borrowed = data?.mixcastBorrowed ?? this.#borrowed;
@@ -237,6 +256,7 @@ export class MixcastPlayer extends (globalThis.HTMLElement ?? Object) {
     clearTimeout(this.#retry);
     const wishes = this.#wishes;
     this.#wishes = null;
+    if (wishes) this.#watch = setInterval(this.#lookAtFrame, LOOK_MS);
     if (wishes) this.#tellFrame(wishes);
     if (wishes) this.#followSharing();
     const { isPast, currentTime } = data.mixcast;
