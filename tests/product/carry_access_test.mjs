@@ -24,6 +24,8 @@ story("byte ranges of fMP4 with its audio apart are carried, but not to a fan wi
   assert.equal((await stranger.look()).receivedBytes, 0);
   const api = new Api(show.control);
   await until("the organizer sees both fans", async () => (await api.get("status")).samples.at(-1).viewers === 2);
+  const report = await until("the report has their time", () => api.get("events/1/report").then((got) => got.all.played_s > 0 && got.all));
+  assert.deepEqual([report.delay_mean_ms, report.delay_p50_ms], [null, null]);
 
   await api.ok("PATCH", "delivery", { mesh_percent: 0 });
   await all(fans, (fan) => until("it is off", async () => (await fan.look()).state === "off"));

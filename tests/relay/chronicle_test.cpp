@@ -67,6 +67,7 @@ TEST_F(EventReport, IsSplitByEdgeRegionDeviceAndQuality) {
   EXPECT_EQ(all()["servers_sent_bytes"], 20'000'000);
   EXPECT_NEAR(all()["peers_share"], 0.5, 0.001);
   EXPECT_EQ(all()["start_mean_ms"], nullptr);
+  EXPECT_EQ(all()["delay_mean_ms"], nullptr);
   for (const json& bad :
        {part("edges", "ohio"), part("regions", "us"), part("devices", "tv"), part("qualities", "small")}) {
     EXPECT_EQ(bad.at("stalled_s"), 500);

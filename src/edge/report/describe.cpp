@@ -68,7 +68,7 @@ json describe(const Usage& usage, std::int64_t unmeasured_kb) {
           {"bad_minutes_share", share(usage.bad_minutes, std::max(usage.minutes, usage.bad_minutes))},
           {"starts", usage.starts},
           {"start_mean_ms", mean(usage.start_ms, usage.starts)},
-          {"delay_mean_ms", mean(usage.delay_ms_s, usage.played_ms, 1000)},
+          {"delay_mean_ms", usage.delay_ms_s > 0 ? mean(usage.delay_ms_s, usage.played_ms, 1000) : json()},
           {"bitrate_kbps", mean(usage.played_kb, usage.played_ms, 8000)},
           {"played_bytes", 1000 * usage.played_kb},
           {"peer_bytes", 1000 * usage.peer_kb},

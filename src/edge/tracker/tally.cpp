@@ -80,7 +80,8 @@ Usage Tally::book(Instant now, Account& account, const ViewerReport& report) {
               .played_kb = rise.played_kb,
               .server_kb = rise.server_kb,
               .peer_kb = rise.peer_kb};
-  sums_.totals.delays.add(delay, (rise.played + 500ms) / 1s);
+  // A delay of 0 was not measured, as in a site's own player.
+  if (delay > 0s) sums_.totals.delays.add(delay, (rise.played + 500ms) / 1s);
   std::int64_t flaws = std::max(rise.stalls, minutes_in(rise.stalled));
 
   // A wait that a break of the video fell into counts only as far as it was seen to be in vain.
