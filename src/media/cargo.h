@@ -10,7 +10,7 @@
 // A site's own HLS segments, as they travel in blank pictures (docs/spec/carrying.md).
 namespace mixcast::cargo {
 
-enum Record : std::uint8_t { kRung = 1, kNotice = 2, kPart = 3 };
+enum Record : std::uint8_t { kRung = 1, kNotice = 2, kPart = 3, kPlace = 4 };
 inline constexpr std::uint8_t kNalHeader = 0x18;
 inline constexpr std::size_t kIdBytes = 8;
 

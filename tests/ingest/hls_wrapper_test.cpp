@@ -2,6 +2,7 @@
 
 #include "base/random.h"
 #include "media/cargo.h"
+#include "origin/ingest/hls/framing.h"
 #include "origin/ingest/hls/wrapper.h"
 
 namespace mixcast::ingest::hls {
@@ -10,14 +11,13 @@ namespace {
 constexpr Duration kSegment = 2s;
 constexpr Duration kFrame = Wrapper::kFramePeriod;
 constexpr int kFrames = 300;
+const Lineup kTwoVariants{
+    {{.program = 1, .height = 720, .rung_name = "720p"}, {.program = 2, .height = 360, .rung_name = "360p"}}};
 
 // The frames of a server that gets each segment of two variants so long after it was made.
 std::vector<Segment> carry(Duration lateness, bool is_spare = false) {
   const Instant start{1h};
-  Wrapper wrapper{start,
-                  {},
-                  {{{.program = 1, .height = 720, .rung_name = "720p"},
-                    {.program = 2, .height = 360, .rung_name = "360p"}}}};
+  Wrapper wrapper{start, {}, kTwoVariants};
   std::vector<Segment> frames;
   Random random{1};
   for (int fetched = 0; std::ssize(frames) < kFrames;) {
@@ -28,7 +28,7 @@ std::vector<Segment> carry(Duration lateness, bool is_spare = false) {
       const std::string name = std::to_string(fetched / 2) + ".ts";
       EXPECT_TRUE(wrapper.add(start + time, {.track = fetched % 2U,
                                              .name = name,
-                                             .address = std::to_string(fetched),
+                                             .url = fmt::format("http://site/v{}/{}", fetched % 2, name),
                                              .bytes = bytes,
                                              .duration = kSegment,
                                              .is_spare = is_spare}));
@@ -70,6 +70,97 @@ TEST(Carrying, ASegmentThatIsCutOffWithTheInputIsNoHole) {
   const auto frames = carry(0ms);
   EXPECT_TRUE(lacks_of(frames, frames, 0, 71).empty());
   EXPECT_TRUE(lacks_of(frames, frames, 70, 73).empty());
+}
+
+// Carries the file `url` with that one byte in the first variant or the second, and returns the place that
+// is announced for it.
+Bytes place_for(Wrapper& wrapper, std::size_t track, const std::string& url, std::uint8_t content) {
+  const Instant now = wrapper.next_wakeup();
+  const std::string name = fmt::format("{}.ts", content / 10);
+  EXPECT_TRUE(wrapper.add(now, {.track = track, .name = name, .url = url, .bytes = {content}}));
+  const Bytes frame = wrapper.poll(now).at(0).packets;
+  // The name's end, and the header of the place's record, in which an escape byte parts the zeros.
+  const Bytes before{'t', 's', cargo::kPlace, 2 * cargo::kIdBytes, 0, 0, 3, 0};
+  const auto found = std::ranges::find_end(frame, before);
+  return found.empty() ? Bytes{} : Bytes{found.end(), found.end() + cargo::kIdBytes};
+}
+
+TEST(Carrying, VariantsMayShareASlate) {
+  Wrapper wrapper{Instant{1h}, {}, kTwoVariants};
+  EXPECT_FALSE(place_for(wrapper, 0, "http://site/1.ts?sign=a", 10).empty());
+  EXPECT_FALSE(place_for(wrapper, 1, "http://site/1.ts?sign=b", 10).empty());
+  EXPECT_FALSE(place_for(wrapper, 1, "http://site/2.ts", 20).empty());
+}
+
+TEST(Carrying, VariantsThatOnlyAQueryTellsApartGoOnWithoutAPlace) {
+  Wrapper wrapper{Instant{1h}, {}, kTwoVariants};
+  EXPECT_FALSE(place_for(wrapper, 0, "http://site/1.ts?v=0", 10).empty());
+  EXPECT_FALSE(place_for(wrapper, 1, "http://site/1.ts?v=1", 11).empty());
+  EXPECT_TRUE(place_for(wrapper, 0, "http://site/2.ts?v=0", 20).empty());
+}
+
+TEST(Carrying, EachRunNamesItsRootOtherwise) {
+  Wrapper one{Instant{1h}, {}, kTwoVariants};
+  Wrapper other{Instant{1h}, {}, kTwoVariants};
+  EXPECT_NE(place_for(one, 0, "http://site/1.ts", 10), place_for(other, 0, "http://site/1.ts", 10));
+}
+
+// Of a segment of the last track that is carried from such a master playlist.
+std::string place_in(const std::string& audios, const std::string& variant, const std::string& segment) {
+  const std::string url = "http://site/live/master.m3u8?key=1";
+  const Master master =
+      parse_master("#EXTM3U\n" + audios + "#EXT-X-STREAM-INF:BANDWIDTH=1,AUDIO=\"a\"\n" + variant).value();
+  Lineup lineup = choose_lineup(master, url, {.is_carried = true}).value();
+  survey(lineup, master, url);
+  const Track& track = lineup.tracks.back();
+  const std::string playlist = http::resolve_url(url, track.uri).value();
+  const Place place =
+      place_of({.url = http::resolve_url(playlist, segment).value(), .playlist_url = playlist}, track);
+  return track.has_twin ? "twin" : place.root + " " + place.folders;
+}
+
+std::string audios(const std::string& english, const std::string& spanish) {
+  const std::string tag = R"(#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="a",)";
+  return fmt::format("{0}LANGUAGE=\"en\",URI=\"{1}\"\n{0}LANGUAGE=\"es\",URI=\"{2}\"\n", tag, english,
+                     spanish);
+}
+
+TEST(Carrying, APlaceHasAllThatTellsASegmentFromTheSitesOthers) {
+  EXPECT_EQ(place_in(audios("en/a/i.m3u8", "es/a/i.m3u8"), "v/i.m3u8", "1.ts?t=1"),
+            "http://site/live/ en/a/");
+  EXPECT_EQ(place_in(audios("T/en/i.m3u8", "T/es/i.m3u8"), "T/v.m3u8", "1.ts"), "http://site/live/T/ en/");
+  EXPECT_EQ(place_in(audios("en.m3u8", "es.m3u8"), "v.m3u8", "//far/files/en/1.ts"), "http://far/ files/en/");
+  EXPECT_EQ(place_in("", "v/i.m3u8", "/ads/7/0.ts"), "http://site/ ads/7/");
+  EXPECT_EQ(place_in("", "v/i.m3u8", "1.ts"), "http://site/live/v/ ");
+  EXPECT_EQ(place_in("", "i.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=1\n//backup/live/i.m3u8", "1.ts"),
+            "http://site/live/ ");
+  EXPECT_EQ(place_in(audios("a.m3u8?l=en", "a.m3u8?l=es"), "v.m3u8", "1.ts?l=en"), "twin");
+  EXPECT_EQ(place_in(audios("//en/a.m3u8", "//es/a.m3u8"), "v.m3u8", "1.ts"), "twin");
+}
+
+TEST(Carrying, AFileThatIsHalfWrittenWaitsForItsRest) {
+  const Instant now{1h};
+  const Entry ts{.duration = kSegment};
+  const Entry mp4{.init = Resource{}, .duration = kSegment};
+  const Entry secret{.media = {.key = Key{.method = "AES-128"}}, .duration = kSegment};
+  Framing framing;
+  EXPECT_FALSE(framing.pass(now, ts, {}));
+  EXPECT_FALSE(framing.pass(now, ts, Bytes(4096, 0x47)));
+  EXPECT_FALSE(framing.pass(now + kSegment, ts, Bytes(8192, 0x47)));
+  EXPECT_TRUE(framing.pass(now + kSegment, ts, Bytes(18'800, 0x47)));
+  EXPECT_FALSE(framing.pass(now, mp4, {0, 0, 0, 10, 'm', 'd', 'a', 't', 1}));
+  EXPECT_TRUE(framing.pass(now, mp4, {0, 0, 0, 10, 'm', 'd', 'a', 't', 1, 2}));
+  EXPECT_FALSE(framing.pass(now, secret, Bytes(188, 0x47)));
+  EXPECT_TRUE(framing.pass(now, secret, Bytes(192, 0x47)));
+}
+
+TEST(Carrying, APackagerWhoseFilesAreAllRaggedIsWaitedForOnce) {
+  const Instant now{1h};
+  const Entry entry{.duration = kSegment};
+  Framing framing;
+  EXPECT_FALSE(framing.pass(now, entry, Bytes(200, 0x47)));
+  EXPECT_TRUE(framing.pass(now + kSegment, entry, Bytes(200, 0x47)));
+  EXPECT_TRUE(framing.pass(now + kSegment, entry, Bytes(400, 0x47)));
 }
 
 }  // namespace

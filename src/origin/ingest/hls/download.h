@@ -10,15 +10,14 @@
 namespace mixcast::ingest::hls {
 
 inline constexpr std::size_t kMostSegmentBytes = 64 << 20;
-inline constexpr std::string_view kNamedByQuery =
-    "segments whose addresses differ only in the query cannot be carried";
 
 // One segment of HLS.
 struct Download {
   std::size_t track = 0;  // In the Lineup.
   std::string name;       // See Resource::name().
-  std::string address;    // Its URL without the query, and then its name.
-  Bytes bytes;            // The packager's if it is carried, and else MPEG-TS in the clear.
+  std::string url;
+  std::string playlist_url;  // After any redirects.
+  Bytes bytes;               // The packager's if it is carried, and else MPEG-TS in the clear.
   Duration duration{};
   Duration target{};       // The longest that any track's playlist allows.
   Duration behind{};       // How long the segments after it play, which are listed already.

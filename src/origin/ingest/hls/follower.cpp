@@ -4,7 +4,9 @@
 #include <set>
 
 #include "origin/ingest/hls/cursor.h"
+#include "origin/ingest/hls/framing.h"
 #include "origin/ingest/hls/opener.h"
+#include "origin/ingest/hls/place.h"
 #include "origin/ingest/stage.h"
 
 namespace mixcast::ingest::hls {
@@ -46,7 +48,8 @@ Result<> check_names(const Playlist& playlist) {
   for (const Entry& entry : playlist.entries) {
     const std::string& uri = entry.media.uri;
     const bool is_new_name = names.insert(uri.substr(0, uri.find('?')) + entry.media.name()).second;
-    if (uris.insert(uri + entry.media.name()).second && !is_new_name) return fail("{}", kNamedByQuery);
+    if (uris.insert(uri + entry.media.name()).second && !is_new_name)
+      return fail("segments whose addresses differ only in the query cannot be carried");
   }
   return {};
 }
@@ -80,7 +83,11 @@ tl::expected<Lineup, Trouble> fetch_lineup(http::Downloader& downloader, const S
       return lineup;
     };
     return parse_master(text_of(file.bytes))
-        .and_then([&](const Master& master) { return choose_lineup(master, site.url, site.wishes); })
+        .and_then([&](const Master& master) {
+          auto lineup = choose_lineup(master, site.url, site.wishes);
+          if (lineup) survey(*lineup, master, file.url);
+          return lineup;
+        })
         .and_then(resolve)
         .map_error(refusal_of(site.url));
   });
@@ -226,12 +233,15 @@ class Follower::TrackFollower {
     const Opener::Fetch get = [&](const Resource& resource) { return download(resource, target); };
     if (entry.is_discontinuous || has_break_ || went_back_ != Back::kNo)
       opener_ = {};  // A new file may have an old name.
-    return (owner_.site_.wishes.is_carried ? get(entry.media) : opener_.open(entry, get))
+    const auto if_whole = [&](Bytes bytes) { return framing_.pass(host_now(), entry, std::move(bytes)); };
+    return (owner_.site_.wishes.is_carried ? get(entry.media).and_then(if_whole) : opener_.open(entry, get))
         .map([&](Bytes bytes) {
-          const std::string name = entry.media.name();
-          const std::string address =
-              http::public_part(http::resolve_url(base_, entry.media.uri).value_or("")) + name;
-          return Download{track_, name, address, std::move(bytes), entry.duration};
+          return Download{.track = track_,
+                          .name = entry.media.name(),
+                          .url = http::resolve_url(base_, entry.media.uri).value_or(""),
+                          .playlist_url = base_,
+                          .bytes = std::move(bytes),
+                          .duration = entry.duration};
         });
   }
 
@@ -284,6 +294,7 @@ class Follower::TrackFollower {
   http::Downloader downloader_;
   Cursor cursor_;
   Opener opener_;
+  Framing framing_;
   std::string url_ = owner_.lineup_.tracks[track_].uri;
   std::string base_;  // Where that last led.
   std::string_view state_;

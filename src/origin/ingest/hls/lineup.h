@@ -11,6 +11,8 @@ struct Track {
   int height = 0;
   std::string rung_name;
   std::string language;  // Of audio, as the master playlist has it.
+  int depth = 0;  // By how many folders it lies below the one that holds all of the master's playlists.
+  bool has_twin = false;  // One that is not followed differs from it only in its host or query.
 
   [[nodiscard]] bool is_variant() const { return program != 0; }
 };

@@ -2,8 +2,10 @@
 
 #include <sodium.h>
 
+#include "base/crypto/crypto.h"
 #include "media/cargo.h"
 #include "origin/ingest/hls/blank_video.h"
+#include "origin/ingest/stage.h"
 
 namespace mixcast::ingest::hls {
 namespace {
@@ -25,6 +27,12 @@ constexpr std::uint8_t kEveryRung = 0xff;
 
 void append(Bytes& out, ByteView bytes) { out.insert(out.end(), bytes.begin(), bytes.end()); }
 
+std::array<std::uint8_t, 32> sha256_of(ByteView bytes) {
+  std::array<std::uint8_t, 32> digest{};
+  crypto_hash_sha256(digest.data(), bytes.data(), bytes.size());
+  return digest;
+}
+
 Bytes record_of(Record kind, std::size_t size, const auto& fill) {
   Bytes record(5 + size);
   Writer writer{record};
@@ -41,23 +49,54 @@ Wrapper::Wrapper(Instant now, EventTime clock, Lineup lineup)
       programs_(lineup_, Rungs::kCarried),
       queues_(lineup_.tracks.size()),
       zero_(now - clock.time_since_epoch()),
-      frame_((now - zero_) / kFramePeriod) {}
+      frame_((now - zero_) / kFramePeriod) {
+  randombytes_buf(run_.data(), run_.size());
+}
 
 Result<> Wrapper::add(Instant now, Download download) {
-  Queue& own = queues_[download.track];
-  for (const Queue& queue : queues_) {
-    if (&queue != &own && std::ranges::count(queue.addresses, download.address) > 0)
-      return fail("refused {}: {}", download.name, kNamedByQuery);
-  }
-  if (download.name.size() > kLongestName)
-    return fail("refused a segment whose name has over {} bytes", kLongestName);
-  own.addresses.push_back(download.address);
-  if (own.addresses.size() > kAddressesKept) own.addresses.pop_front();
   if (download.bytes.empty()) return {};
+  const std::size_t track = download.track;
+  const Place place = place_of(download, lineup_.tracks[track]);
+  const auto sha256 = sha256_of(download.bytes);
+  if (lineup_.tracks[track].has_twin) untie(track);
+  // The first that differs keeps its place, so that loaders see two claims to one address and follow neither.
+  const bool is_tied = !queues_[track].is_untied && download.name.size() <= kLongestName;
+  note_carried(track, {place.folders + download.name, download.url, sha256});
+  download.name.resize(std::min(download.name.size(), kLongestName));
   const Instant due = download.is_spare ? now + kLagOfSpares : now;
-  Parcel& parcel = own.waiting.emplace_back(Parcel{std::move(download), due});
-  crypto_hash_sha256(parcel.sha256.data(), parcel.download.bytes.data(), parcel.download.bytes.size());
+  queues_[track].waiting.push_back({std::move(download), due, sha256, is_tied ? record_for(place) : Bytes{}});
   return {};
+}
+
+// An address may hold a secret, so viewers get only digests.
+Bytes Wrapper::record_for(const Place& place) const {
+  return record_of(kPlace, 2 * kIdBytes, [&](Writer& writer) {
+    crypto_shorthash(writer.reserve(crypto_shorthash_BYTES).data(), bytes_of(place.root).data(),
+                     place.root.size(), run_.data());
+    writer.bytes(ByteView{sha256_of(bytes_of(place.folders))}.first(kIdBytes));
+  });
+}
+
+void Wrapper::note_carried(std::size_t track, Carried carried) {
+  const auto clashes = [&](const Carried& other) {
+    return other.tail == carried.tail && other.url != carried.url && other.sha256 != carried.sha256;
+  };
+  for (std::size_t other = 0; other < queues_.size(); ++other) {
+    if (other == track || std::ranges::none_of(queues_[other].latest, clashes)) continue;
+    untie(other);
+    untie(track);
+  }
+  std::deque<Carried>& latest = queues_[track].latest;
+  latest.push_back(std::move(carried));
+  if (latest.size() > kAddressesKept) latest.pop_front();
+}
+
+void Wrapper::untie(std::size_t track) {
+  if (std::exchange(queues_[track].is_untied, true)) return;
+  const Track& own = lineup_.tracks[track];
+  tell(
+      fmt::format("players take {} from the CDN, since only a query or a host tells it from another playlist",
+                  own.is_variant() ? "the variant " + own.rung_name : "the audio"));
 }
 
 bool Wrapper::is_full() const {
@@ -103,7 +142,7 @@ std::vector<Muxer::Paced> Wrapper::poll(Instant now) {
 
 Bytes Wrapper::notice_of(const Parcel& parcel) const {
   const Download& download = parcel.download;
-  return record_of(kNotice, 39 + download.name.size(), [&](Writer& writer) {
+  Bytes records = record_of(kNotice, 39 + download.name.size(), [&](Writer& writer) {
     writer.bytes(parcel.sha256);
     writer.u32(download.bytes.size());
     writer.u8(download.track);
@@ -111,6 +150,8 @@ Bytes Wrapper::notice_of(const Parcel& parcel) const {
     writer.u8(std::min<std::size_t>(download.listed, UINT8_MAX));
     std::ranges::copy(download.name, writer.reserve(download.name.size()).begin());
   });
+  append(records, parcel.place);
+  return records;
 }
 
 Bytes Wrapper::take_notices(Instant now, bool repeats) {

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "origin/ingest/hls/download.h"
+#include "origin/ingest/hls/place.h"
 #include "origin/ingest/hls/programs.h"
 
 namespace mixcast::ingest::hls {
@@ -29,15 +29,25 @@ class Wrapper final : public Muxer {
     Download download;
     Instant due;
     std::array<std::uint8_t, 32> sha256{};
+    Bytes place;  // That record, or nothing if no request can be tied to it.
     std::size_t sent = 0;
     bool is_announced = false;
   };
+  struct Carried {
+    std::string tail;  // Of its address, below the root.
+    std::string url;
+    std::array<std::uint8_t, 32> sha256{};
+  };
   struct Queue {
     std::deque<Parcel> waiting;
-    Bytes last_notice;                  // Of the segment before those.
-    std::deque<std::string> addresses;  // Of the latest segments.
+    Bytes last_notice;  // Of the segment before those.
+    std::deque<Carried> latest;
+    bool is_untied = false;  // A player's request cannot be told from one for another track.
   };
 
+  [[nodiscard]] Bytes record_for(const Place& place) const;
+  void note_carried(std::size_t track, Carried carried);
+  void untie(std::size_t track);
   [[nodiscard]] bool has_cargo() const;
   [[nodiscard]] Bytes notice_of(const Parcel& parcel) const;
   [[nodiscard]] Bytes take_notices(Instant now, bool repeats);
@@ -45,9 +55,10 @@ class Wrapper final : public Muxer {
 
   Lineup lineup_;
   Programs programs_;
-  std::vector<Queue> queues_;  // By track.
-  Instant zero_;               // Of the clock.
-  std::int64_t frame_;         // The latest, counted from then.
+  std::vector<Queue> queues_;           // By track.
+  std::array<std::uint8_t, 16> run_{};  // Random. What a loader has proven holds for no other run.
+  Instant zero_;                        // Of the clock.
+  std::int64_t frame_;                  // The latest, counted from then.
   std::optional<int> since_keyframe_;
   bool had_cargo_ = false;  // The latest frame. A reader knows that it is whole only by the next.
 };
