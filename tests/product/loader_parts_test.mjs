@@ -1,86 +1,163 @@
 // What mixcast-loader hands to a player, and when it asks the CDN: with a made-up mesh, CDN, buffer and clock.
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { mock, test } from "node:test";
+import { setImmediate as settle } from "node:timers/promises";
 
+import { hlsLoaderFor } from "../../web/loader/hls_loader.js";
+import { requestFor } from "../../web/loader/request.js";
+import { plugIntoShaka } from "../../web/loader/shaka_loader.js";
 import { Source } from "../../web/loader/source.js";
 import { Thrift } from "../../web/loader/thrift.js";
-import { sleep } from "./harness.mjs";
 import { sha256 } from "./packager.mjs";
 
+mock.timers.enable({ apis: ["setTimeout"] });
+
 const SIZE = 1000;
+const PICTURE_MS = 40;
 const content = (text) => Uint8Array.from(Buffer.alloc(SIZE, text));
+const requestTo = (path, type = "video") => requestFor({ type, url: `https://cdn.example${path}?signed=${Math.random()}`, seconds: 2 });
 
 class Player {
   now = 0;
   spareMs = 5000;
+  cdnMs = 0;
   asked = []; // Of the CDN.
   takesRanges = true;
   source = new Source(() => this.spareMs, () => this.now);
 
-  // One whose folder /live/ is proven.
-  static async proven() {
+  // One whose /live/ is tied to the packager's root, by segments of the folder `folders` below them.
+  static async proven(folders = "") {
     const player = new Player();
-    await player.take("/live/0.ts", "zero");
-    player.carry("0.ts", "zero");
+    await player.prove(folders);
+    assert.ok(player.source.review(false));
+    player.flow(1000);
     player.asked = [];
     return player;
   }
 
-  // The bytes from `start` to `end` come, with the notice.
-  carry(name, text, [start, end] = [0, SIZE], { track = 0, listed = 5, bytes = content(text), isEarly = false, hasNotice = true } = {}) {
-    const notice = { name, sha256: sha256(content(text)), size: SIZE, track, rung: track, listed };
+  async prove(folders, options) {
+    for (const name of ["a.ts", "b.ts"]) {
+      await this.take(`/live/${folders}${name}`, name);
+      this.carry(name, name, [0, SIZE], { folders, ...options });
+    }
+  }
+
+  // Time passes, and pictures come without cargo.
+  flow(ms, cargo = {}) {
+    for (const end = this.now + ms; this.now < end; this.source.add({ rung: 0, isEarly: true, notices: [], parts: [], ...cargo })) this.now += PICTURE_MS;
+  }
+
+  // The bytes from `start` to `end` of the packager's file at `path` come, with the notice.
+  carry(path, text, [start, end] = [0, SIZE], { track = 0, rung = track, root = "run", folders = path.replace(/[^/]*$/, ""), listed = 5, bytes = content(text), isEarly = false, hasNotice = true } = {}) {
+    const place = { root, folders: sha256(folders).slice(0, 16) };
+    const notice = { name: path.split("/").at(-1), place, sha256: sha256(content(text)), size: SIZE, track, rung, listed };
     this.source.add({ rung: 0, isEarly, notices: hasNotice ? [notice] : [], parts: end > start ? [{ id: notice.sha256.slice(0, 16), offset: start, bytes: bytes.slice(start, end) }] : [] });
   }
 
-  // It must get `text`, which the CDN has there.
-  async take(path, text) {
+  // It must get `text`, which the CDN has there. `meanwhile` happens while the CDN answers.
+  async take(path, text, { type, meanwhile = () => this.flow(this.cdnMs) } = {}) {
     const cdn = async (range) => {
       this.asked.push(range ? `${range.start}-${range.end}` : path);
+      meanwhile();
       return content(text).slice(...(range && this.takesRanges ? [range.start, range.end] : [])).buffer;
     };
-    assert.deepEqual(new Uint8Array(await this.source.take(this.#ask(path), cdn)), content(text));
+    const request = await requestTo(path, type);
+    await this.source.wait(request, AbortSignal.abort());
+    assert.equal(Buffer.from(await this.source.take(request, cdn)).toString(), Buffer.from(content(text)).toString(), path);
   }
 
   // Whether a request waits, and goes on waiting after each of `steps`.
   async waits(path, ...steps) {
     let isWaiting = true;
     const abort = new AbortController();
-    this.source.wait(this.#ask(path), abort.signal).then(() => (isWaiting = false));
+    this.source.wait(await requestTo(path), abort.signal).then(() => (isWaiting = false));
     const answers = [];
     for (const step of [() => {}, ...steps]) {
       step();
-      await sleep(60);
+      mock.timers.tick(60);
+      await settle();
       answers.push(isWaiting);
     }
     abort.abort();
     return answers;
   }
-
-  #ask(path) {
-    return { type: "video", url: `https://cdn.example${path}?signed=${Math.random()}` };
-  }
 }
 
-test("a folder is believed only once a segment from it had the announced hash, so an ad with the same name is the CDN's", async () => {
+test("a folder is believed only once two segments from it had the announced hashes, so an ad with the same name is the CDN's", async () => {
   const player = new Player();
-  player.carry("1.ts", "one");
-  assert.deepEqual(await player.waits("/live/1.ts"), [false]);
-  await player.take("/live/1.ts", "one");
+  player.flow(1000);
+  for (const name of ["0", "1"]) {
+    player.carry(`${name}.ts`, name);
+    assert.deepEqual(await player.waits(`/live/${name}.ts`), [false]);
+    await player.take(`/live/${name}.ts`, name);
+  }
   for (const name of ["2", "3", "4"]) player.carry(`${name}.ts`, name);
   await player.take("/ads/2.ts", "an ad");
   await player.take("/ads/3.ts", "more of it");
   await player.take("/live/4.ts", "4");
-  assert.deepEqual(player.asked, ["/live/1.ts", "/ads/2.ts", "/ads/3.ts"]);
+  assert.deepEqual(player.asked, ["/live/0.ts", "/live/1.ts", "/ads/2.ts", "/ads/3.ts"]);
+});
+
+test("one slate that comes again and again proves nothing", async () => {
+  const player = new Player();
+  for (const [index, [theirs, ours]] of [...Array(5).fill(["slate", "slate"]), ["another match", "our match"]].entries()) {
+    player.carry(`${index}.ts`, theirs);
+    await player.take(`/live/${index}.ts`, ours);
+  }
+});
+
+test("another language is the CDN's, however long it has had the same sound", async () => {
+  const player = await Player.proven("video/");
+  for (let index = 0; index < 10; ++index) {
+    player.carry(`eng/${index}.m4s`, `stadium ${index}`, [0, SIZE], { track: 1, rung: null });
+    await player.take(`/live/spa/${index}.m4s`, `stadium ${index}`, { type: "audio" });
+  }
+  player.carry("eng/10.m4s", "hello", [0, SIZE], { track: 1, rung: null });
+  await player.take("/live/spa/10.m4s", "hola", { type: "audio" });
+  await player.take("/live/eng/10.m4s", "hello", { type: "audio" });
+  assert.deepEqual(player.asked.slice(10), ["/live/spa/10.m4s"]);
+});
+
+test("a tie does not outlast a restart for another match or quality, and is made again for the same", async () => {
+  const player = await Player.proven("high/");
+  player.carry("high/1.ts", "another match", [0, SIZE], { root: "second run" });
+  await player.take("/live/high/1.ts", "our match");
+  player.carry("low/2.ts", "low", [0, SIZE], { root: "third run" });
+  await player.take("/live/high/2.ts", "high");
+  for (const name of ["3", "4", "5"]) {
+    player.carry(`high/${name}.ts`, name, [0, SIZE], { root: "fourth run" });
+    await player.take(`/live/high/${name}.ts`, name);
+  }
+  assert.deepEqual(player.asked, [1, 2, 3, 4].map((name) => `/live/high/${name}.ts`));
+});
+
+test("ads with the same file names are told apart by their folders", async () => {
+  const player = await Player.proven("ads/0/");
+  for (const ad of [1, 2]) for (const part of [0, 1]) player.carry(`ads/${ad}/${part}.ts`, `ad ${ad} ${part}`);
+  for (const ad of [1, 2]) for (const part of [0, 1]) await player.take(`/live/ads/${ad}/${part}.ts`, `ad ${ad} ${part}`);
+  assert.deepEqual(player.asked, []);
+});
+
+test("two claims to one address go to the CDN unless they agree, and one other hash there undoes the tie", async () => {
+  const player = await Player.proven();
+  player.carry("slate.ts", "slate", [0, 0]);
+  player.carry("slate.ts", "slate", [0, SIZE], { track: 1 });
+  await player.take("/live/slate.ts", "slate");
+  for (const track of [0, 1]) player.carry("1.ts", `quality ${track}`, [0, SIZE], { track });
+  await player.take("/live/1.ts", "quality 1");
+  player.carry("2.ts", "quality 0 again");
+  await player.take("/live/2.ts", "quality 1 again");
+  assert.deepEqual(player.asked, ["/live/1.ts", "/live/2.ts"]);
 });
 
 test("another quality with the same name is not mistaken, and its rung is then wanted", async () => {
-  const player = await Player.proven();
-  player.carry("1.ts", "high");
-  player.carry("1.ts", "low", [0, 0], { track: 1 });
-  await player.take("/low/1.ts", "low");
+  const player = await Player.proven("high/");
+  player.carry("high/1.ts", "high");
+  player.carry("low/1.ts", "low", [0, 0], { track: 1 });
+  await player.take("/live/low/1.ts", "low");
   assert.equal(player.source.wantedRung, 1);
-  player.carry("2.ts", "low two", [0, 0], { track: 1 });
-  assert.deepEqual(await player.waits("/low/2.ts"), [false], "its rung does not come yet");
+  player.carry("low/2.ts", "low two", [0, 0], { track: 1 });
+  assert.deepEqual(await player.waits("/live/low/2.ts"), [false], "its rung does not come yet");
 });
 
 test("only the missing bytes come from the CDN, unless it ignores ranges", async () => {
@@ -94,7 +171,12 @@ test("only the missing bytes come from the CDN, unless it ignores ranges", async
     player.carry(name, name, [0, 600]);
     await player.take(`/live/${name}`, name);
   }
-  assert.deepEqual(player.asked, ["600-1000", "100-700", "600-1000", "/live/3.ts", "/live/4.ts"]);
+  assert.deepEqual(player.asked.splice(0), ["600-1000", "100-700", "600-1000", "/live/3.ts", "/live/4.ts"]);
+  player.takesRanges = true;
+  player.flow(11_000);
+  player.carry("5.ts", "five", [0, 600]);
+  await player.take("/live/5.ts", "five");
+  assert.deepEqual(player.asked, ["600-1000"], "ranges are tried again");
 });
 
 test("a wrong byte from the mesh, or a CDN with other bytes, never yields a mixture", async () => {
@@ -126,7 +208,7 @@ test("a request waits only while the mesh is live, the buffer lasts, and more of
   assert.deepEqual(await player.waits("/live/3.ts", () => (player.spareMs = 0)), [true, false]);
   player.spareMs = 5000;
   assert.deepEqual(await player.waits("/live/3.ts", () => (player.now += 1600)), [true, false]);
-  const tick = () => ((player.now += 1000), player.carry("3.ts", "three", [0, 1]));
+  const tick = () => player.flow(1000);
   tick();
   assert.deepEqual(await player.waits("/live/past.ts", tick, tick, tick, tick, tick), [true, true, true, true, true, false]);
   assert.deepEqual(await player.waits("/live/next-of-the-past.ts"), [false]);
@@ -140,6 +222,93 @@ test("parts may come in any order, also before their notice", async () => {
   assert.deepEqual(player.asked, []);
 });
 
+test("pictures that only have their turn to play are no sign of life", async () => {
+  const player = await Player.proven();
+  const repeats = () => player.flow(800, { isRepeat: true, isEarly: false });
+  assert.deepEqual(await player.waits("/live/1.ts", repeats, repeats), [true, true, false]);
+  assert.equal(player.source.isLive, false);
+});
+
+test("a mesh that falters is waited for only with a long buffer, and is left if the CDN is slow too", async () => {
+  const player = await Player.proven();
+  const falter = () => (player.now += 500);
+  player.spareMs = 3000;
+  player.carry("1.ts", "one", [0, 300]);
+  assert.deepEqual(await player.waits("/live/1.ts", () => player.flow(500), falter), [true, true, false]);
+  const wanted = [];
+  const meanwhile = () => [100, 400, 1700].forEach((ms) => ((player.now += ms), wanted.push(player.source.review(false))));
+  await player.take("/live/1.ts", "one", { meanwhile });
+  assert.deepEqual([wanted, player.source.wantedRung], [[true, false, false], null]);
+
+  const isWantedAfter = async (cdnMs, name) => {
+    await player.take(`/live/${name}.ts`, name, { meanwhile: () => (player.now += cdnMs) });
+    player.now += 10_000;
+    return player.source.review(false);
+  };
+  assert.deepEqual([await isWantedAfter(1000, "narrow"), await isWantedAfter(500, "roomy")], [false, true]);
+});
+
+test("neither a slow CDN nor a silent mesh alone is a reason to leave, but a buffer below the reserve is", async () => {
+  const player = await Player.proven();
+  const take = (name, pass, isWanted) => player.take(`/live/${name}.ts`, name, { meanwhile: () => (pass(), assert.equal(player.source.review(false), isWanted)) });
+  await take("slow", () => player.flow(2000), true);
+  player.now += 2000;
+  await take("silent", () => (player.now += 100), true);
+  player.spareMs = -1;
+  await take("short", () => player.flow(500), false);
+});
+
+test("the mesh is joined only once the player has its buffer and the line has room, and does not spoil its estimate of the line", async () => {
+  const player = Object.assign(new Player(), { spareMs: -1200 });
+  assert.equal(player.source.review(false), false);
+  player.spareMs = 3000;
+  await player.take("/live/0.ts", "zero", { meanwhile: () => (player.now += 1800) });
+  assert.equal(player.source.review(false), false, "the line is full");
+  await player.take("/live/1.ts", "one", { meanwhile: () => ((player.now += 600), assert.equal(player.source.review(false), false)) });
+  assert.equal(player.source.review(false), true);
+  const toldAfter = async (cdnMs) => (await Object.assign(player, { cdnMs }).take("/live/2.ts", "two"), player.source.msFor(SIZE));
+  assert.deepEqual([await toldAfter(1000), await toldAfter(2000), await toldAfter(200)], [600, 1000, 200]);
+});
+
+test("below the highest quality, the line is measured every 20 s until it is ample", async () => {
+  const secondsAtCdn = async (track) => {
+    const player = Object.assign(new Player(), { cdnMs: 1000 });
+    await player.prove(`${track}/`, { track });
+    const seconds = [];
+    for (let second = 0; second < 120; second += 2) {
+      player.cdnMs = second < 50 ? 1000 : PICTURE_MS;
+      for (const each of [0, 1]) player.carry(`${each}/${second}.ts`, `${each} ${second}`, [0, SIZE], { track: each });
+      const [asked, began] = [player.asked.length, player.now];
+      await player.take(`/live/${track}/${second}.ts`, `${track} ${second}`);
+      if (player.asked.length > asked) seconds.push(second);
+      player.flow(began + 2000 - player.now);
+    }
+    return [seconds, player.source.msFor(SIZE)];
+  };
+  assert.deepEqual(await secondsAtCdn(1), [[22, 44, 66], PICTURE_MS]);
+  assert.deepEqual(await secondsAtCdn(0), [[], 1000]);
+});
+
+test("hls.js hears of any failure", async () => {
+  const Loader = hlsLoaderFor({ wait: async () => {}, take: () => Promise.reject(new RangeError("out of memory")) });
+  const heard = [];
+  const loader = new Loader({ loader: class { stats = {}; } });
+  await loader.load({ url: "https://cdn.example/1.ts", frag: { type: "main", sn: 1, duration: 2 } }, {}, { onError: ({ text }) => heard.push(text) });
+  assert.deepEqual(heard, ["RangeError: out of memory"]);
+});
+
+test("Shaka can abort a request that waits", async () => {
+  const ShakaError = Object.assign(class { constructor(...all) { this.code = all[2]; } }, { Severity: {}, Category: {}, Code: { OPERATION_ABORTED: 7001 } });
+  const util = { Error: ShakaError, AbortableOperation: class { constructor(promise, abort) { Object.assign(this, { promise, abort }); } } };
+  const NetworkingEngine = { registerScheme() {}, PluginPriority: {}, RequestType: { SEGMENT: 1 }, AdvancedRequestType: { MEDIA_SEGMENT: 1 } };
+  let filter;
+  const { source } = await Player.proven();
+  plugIntoShaka(source, { net: { NetworkingEngine }, util }, { getNetworkingEngine: () => ({ registerRequestFilter: (given) => (filter = given) }) });
+  const waiting = filter(1, { uris: ["https://cdn.example/live/1.ts"], headers: {} }, { type: 1, stream: { type: "video" } });
+  await waiting.abort();
+  await assert.rejects(waiting.promise, { code: 7001 });
+});
+
 test("a mesh that is of no use is left for ever longer, and one that is paused until it plays", () => {
   const secondsWanted = (use, isPaused = () => false) => {
     const [thrift, stats] = [new Thrift(), { meshBytes: 0, receivedBytes: 0 }];
@@ -151,4 +320,19 @@ test("a mesh that is of no use is left for ever longer, and one that is paused u
   assert.equal(secondsWanted(0.5), 3600);
   assert.ok(secondsWanted(0.1) < 500);
   assert.equal(secondsWanted(1, (second) => second > 100 && second <= 1109), 2600);
+});
+
+test("a mesh that has made way returns after 5 s, and later each time until it has been of use", () => {
+  const thrift = new Thrift();
+  let second = 0;
+  const isWanted = () => thrift.review(1000 * ++second, false, { meshBytes: second, receivedBytes: second });
+  const rest = () => {
+    const began = second;
+    thrift.makeWay(1000 * second);
+    while (!isWanted());
+    return second - began;
+  };
+  assert.deepEqual([rest(), rest(), rest()], [5, 10, 20]);
+  while (second < 100) isWanted();
+  assert.equal(rest(), 5);
 });

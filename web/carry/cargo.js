@@ -12,7 +12,7 @@ import { PACKET_BYTES, parsePacket } from "../player/demuxer.js";
 const FIRST_PMT_PID = 0x1000;
 const VIDEO_PES = "000001e0";
 const CARGO_NAL = 0x18;
-const RECORD = { rung: 1, notice: 2, part: 3 };
+const RECORD = { rung: 1, notice: 2, part: 3, place: 4 };
 const EVERY_RUNG = 0xff;
 
 /** @param {Uint8Array} picture The body of its last NAL unit, less the bytes that keep start codes out of it. */
@@ -37,6 +37,7 @@ function recordsIn(body) {
     const [kind, record] = [body[at - 5], body.subarray(at, end)];
     if (kind === RECORD.rung) cargo.rung = record[0];
     if (kind === RECORD.part) cargo.parts.push({ id: hex(record.subarray(0, 8)), offset: view.getUint32(at + 8, true), bytes: record.slice(12) });
+    if (kind === RECORD.place) Object.assign(cargo.notices.at(-1) ?? {}, { place: { root: hex(record.subarray(0, 8)), folders: hex(record.subarray(8, 16)) } });
     if (kind !== RECORD.notice) continue;
     const [track, rung, listed] = record.subarray(36);
     const name = new TextDecoder().decode(record.subarray(39));

@@ -5,6 +5,7 @@ import { followEvent } from "../event.js";
 import { parseLink } from "../peer.js";
 import { Reception } from "../reception.js";
 import { Sharing } from "../sharing.js";
+import { viewerCode } from "../viewer_code.js";
 import { CargoReader } from "./cargo.js";
 
 /** @typedef {import("../loader/frame.js").Wishes} Wishes */
@@ -18,7 +19,7 @@ const sharing = new Sharing(document.createElement("input"), () => reception?.fo
 /** @type {Reception | undefined} Once the site has said what the event is. */
 let reception;
 /** @type {Wishes} */
-let wishes = { isWanted: true, shares: false, rung: null, playback: "joining" };
+let wishes = { isWanted: false, shares: false, rung: null, playback: "joining" };
 /** @type {import("../reception.js").News & {carried?: boolean, on_air?: boolean}} */
 let news = {};
 let status = { state: "joining" };
@@ -39,7 +40,7 @@ function passOn(reader, media, isEarly) {
   for (const { picture, ...cargo } of reader.push(media)) {
     const isNew = !passed.has(picture);
     const ends = cargo.parts.map(({ id, offset, bytes }) => ({ id, offset: offset + bytes.length, bytes: new Uint8Array() }));
-    const news = { ...cargo, isEarly, ...(!isNew && { notices: [], parts: ends }) };
+    const news = { ...cargo, isEarly, ...(!isNew && { notices: [], parts: ends, isRepeat: true }) };
     if (isNew || !isEarly) parent.postMessage({ mixcastCargo: news }, "*", news.parts.map(({ bytes }) => bytes.buffer));
     if (passed.add(picture).size > MOST_PASSED) passed.delete(passed.values().next().value ?? "");
     cargoAt = performance.now();
@@ -68,6 +69,12 @@ function steer() {
   parent.postMessage({ mixcastState: state }, "*");
 }
 
+// The site's player may need its line at once.
+function makeWay() {
+  reception?.leave();
+  viewerCode.trickle(false);
+}
+
 /** @param {typeof news} latest */
 function handleNews(latest) {
   const onVerified = (/** @type {Uint8Array} */ media) => passOn(new CargoReader(), media, true);
@@ -80,6 +87,7 @@ function handleNews(latest) {
 addEventListener("message", ({ source, data }) => {
   if (source !== parent || !data?.mixcastWishes) return;
   wishes = data.mixcastWishes;
+  if (!wishes.isWanted) makeWay();
   reception?.followSharing();
 });
 addEventListener("pagehide", () => {

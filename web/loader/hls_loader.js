@@ -1,9 +1,11 @@
 // A loader of fragments for hls.js. All that goes to the CDN goes by the loader that the site has configured.
 
+import { requestFor } from "./request.js";
+
 /**
  * @typedef {{start: number, first: number, end: number}} Times
  * @typedef {{loaded: number, total: number, aborted: boolean, loading: Times}} Stats
- * @typedef {{url: string, rangeStart?: number, rangeEnd?: number, part?: unknown, frag: {type: string, sn: number | string}}} Context
+ * @typedef {{url: string, rangeStart?: number, rangeEnd?: number, part?: unknown, frag: {type: string, sn: number | string, duration: number}}} Context
  * @typedef {Record<string, ((...args: any[]) => void) | undefined>} Callbacks
  * @typedef {{stats: Stats, load(context: Context, config: unknown, callbacks: Callbacks): void, abort(): void, destroy(): void}} Loader
  * @typedef {{loader: new (config: any) => Loader}} Config
@@ -11,13 +13,9 @@
 
 /** @type {Record<string, string | undefined>} */
 const TYPES = { main: "video", audio: "audio" };
-const LEAST_MEASURED_BYTES = 50_000;
 
 /** @type {(source: import("./source.js").Source) => new (config: any) => any} */
 export function hlsLoaderFor(source) {
-  // hls.js chooses the quality by how fast segments come. A wait for the mesh says nothing about the line, so it is told what the CDN did last.
-  let line = { waitMs: 0, msPerByte: 0 };
-
   return class {
     /** @type {Context | null} */
     context = null;
@@ -40,24 +38,25 @@ export function hlsLoaderFor(source) {
       const { url, rangeStart: start = 0, rangeEnd: end, frag, part } = (this.context = context);
       const type = TYPES[frag.type];
       if (!type || part || frag.sn === "initSegment") return this.#inner.load(context, config, callbacks);
-      const [ask, { signal }, { stats }] = [{ type, url, range: end ? { start, end } : undefined }, this.#abort, this];
+      const [{ signal }, { stats }] = [this.#abort, this];
       this.#callbacks = callbacks;
       stats.loading = { get start() { return performance.now(); }, first: 0, end: 0 };
-      await source.wait(ask, signal);
       /** @type {{url?: string, details?: unknown, isWhole?: boolean}} */
       const answer = { url, details: null };
+      let data;
       try {
+        const request = await requestFor({ type, url, range: end ? { start, end } : undefined, seconds: frag.duration });
+        await source.wait(request, signal);
         signal.throwIfAborted();
-        const data = await source.take(ask, (range) => this.#fetch(context, config, range, answer));
+        data = await source.take(request, (range) => this.#fetch(context, config, range, answer));
         signal.throwIfAborted();
-        if (!answer.isWhole) this.#pretend(data.byteLength);
-        callbacks.onProgress?.(stats, context, data, answer.details);
-        callbacks.onSuccess?.({ url: answer.url, data, code: 200 }, stats, context, answer.details);
       } catch (failure) {
-        if (signal.aborted) return;
-        if (!Array.isArray(failure)) throw failure;
-        callbacks[failure[0]]?.(...failure.slice(1));
+        const [kind, ...args] = Array.isArray(failure) ? failure : ["onError", { code: 0, text: String(failure) }, context, null, stats];
+        return signal.aborted ? undefined : callbacks[kind]?.(...args);
       }
+      if (!answer.isWhole || source.isLive) this.#pretend(data.byteLength);
+      callbacks.onProgress?.(stats, context, data, answer.details);
+      callbacks.onSuccess?.({ url: answer.url, data, code: 200 }, stats, context, answer.details);
     }
 
     abort() {
@@ -78,7 +77,7 @@ export function hlsLoaderFor(source) {
       this.#abort.abort();
     }
 
-    /** @type {(context: Context, config: unknown, range: import("./shelf.js").Range | undefined, answer: object) => Promise<ArrayBuffer>} */
+    /** @type {(context: Context, config: unknown, range: import("./request.js").Range | undefined, answer: object) => Promise<ArrayBuffer>} */
     #fetch(context, config, range, answer) {
       this.#abort.signal.throwIfAborted();
       this.#inner.destroy();
@@ -87,10 +86,8 @@ export function hlsLoaderFor(source) {
       return new Promise((resolve, reject) => {
         this.#abort.signal.onabort = () => reject(this.#abort.signal.reason);
         this.#inner.load(range ? { ...context, rangeStart: range.start, rangeEnd: range.end } : context, config, {
-          onSuccess: ({ url, data }, { loading }, _, details) => {
+          onSuccess: ({ url, data }, _stats, _context, details) => {
             Object.assign(answer, { url, details, isWhole: !range });
-            const isTelling = context.frag.type === "main" && (!range || data.byteLength > LEAST_MEASURED_BYTES);
-            if (isTelling) line = { waitMs: loading.first - loading.start, msPerByte: (loading.end - loading.first) / (data.byteLength || 1) };
             resolve(data);
           },
           onError: (...args) => reject(["onError", ...args]),
@@ -102,8 +99,8 @@ export function hlsLoaderFor(source) {
     /** @param {number} size */
     #pretend(size) {
       const end = performance.now();
-      const first = end - size * line.msPerByte;
-      Object.assign(this.stats, { loaded: size, total: size, loading: { start: first - line.waitMs, first, end } });
+      const first = end - source.msFor(size);
+      Object.assign(this.stats, { loaded: size, total: size, loading: { start: first, first, end } });
     }
   };
 }

@@ -16,7 +16,7 @@ export type MixcastState =
   | "live"
   // Also while no server answers, or the event has no video.
   | "joining"
-  // The player is paused, or has made little use of the mesh. That is tried again by itself.
+  // The player is paused, has made little use of the mesh, or needs its line for the CDN. That is tried again by itself.
   | "resting"
   // This fan is outside the organizer's `mesh_percent`.
   | "off"

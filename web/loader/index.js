@@ -4,9 +4,8 @@ import { Frame } from "./frame.js";
 import { hlsLoaderFor } from "./hls_loader.js";
 import { plugIntoShaka } from "./shaka_loader.js";
 import { Source } from "./source.js";
-import { Thrift } from "./thrift.js";
 
-const STEER_MS = 200;
+const STEER_MS = 100;
 const USUAL_RESERVE_S = 1.2;
 const GAP_S = 0.2; // Players step over one so small.
 
@@ -24,8 +23,6 @@ export class Mixcast {
   #video;
   #source;
   #frame;
-  #thrift = new Thrift();
-  #isWanted = true;
   #hasPlayed = false;
   /** @type {ReturnType<typeof setInterval> | undefined} */
   #timer;
@@ -48,7 +45,7 @@ export class Mixcast {
     if (!isSecureContext) return "insecure";
     if (this.#timer === undefined) return "closed";
     if (this.#frame.state !== "joining") return this.#frame.state;
-    return !this.#isWanted ? "resting" : this.#source.isLive ? "live" : "joining";
+    return this.#source.isResting ? "resting" : this.#source.isLive ? "live" : "joining";
   }
 
   get stats() {
@@ -70,8 +67,7 @@ export class Mixcast {
     const { paused, readyState, HAVE_FUTURE_DATA } = this.#video;
     const plays = !paused && readyState >= HAVE_FUTURE_DATA;
     this.#hasPlayed ||= plays;
-    this.#isWanted = this.#thrift.review(performance.now(), paused, this.#source.stats);
     const playback = paused ? "paused" : plays ? "live" : this.#hasPlayed ? "buffering" : "joining";
-    this.#frame.steer({ isWanted: this.#isWanted, shares: this.sharing, rung: this.#source.wantedRung, playback });
+    this.#frame.steer({ isWanted: this.#source.review(paused), shares: this.sharing, rung: this.#source.wantedRung, playback });
   }
 }

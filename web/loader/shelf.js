@@ -1,33 +1,30 @@
 // What has come through the mesh, and which of a player's requests it answers.
-//
-// The player and the origin know a segment by different addresses: another host, other signatures. And an ad may have
-// the same file name. So a folder of the player's stands for a playlist of the origin's only once a segment that came
-// from there had the name and the hash that the origin announced.
+
+import { tieOf, Ties } from "./ties.js";
 
 /**
  * @typedef {object} Notice The origin has fetched a segment.
  * @property {string} name The last step of its address, and any byte range.
+ * @property {{root: string, folders: string}} [place] Digests of what precedes that. Without them it answers no request.
  * @property {string} sha256
  * @property {number} size
  * @property {number} track Its playlist.
  * @property {number | null} rung The one that carries it, or null for all.
  * @property {number} listed How many segments its playlist has, up to this one.
  * @typedef {{id: string, offset: number, bytes: Uint8Array}} Part `id` is the start of the hash.
- * @typedef {{rung: number, notices: Notice[], parts: Part[], isEarly?: boolean}} Cargo One picture's. If it `isEarly`, those before it may yet come.
- * @typedef {{start: number, end: number}} Range Without its end.
- * @typedef {{type: string, url: string, range?: Range}} Ask A player's request. Its `type` is "video" or "audio".
+ * @typedef {object} Cargo One picture's.
+ * @property {number} rung
+ * @property {Notice[]} notices
+ * @property {Part[]} parts
+ * @property {boolean} [isEarly] Those before it may yet come.
+ * @property {boolean} [isRepeat] It has come early, and now has its turn.
+ * @typedef {import("./request.js").Range} Range
+ * @typedef {import("./request.js").Request} Request
  */
 
 const MOST_KEPT = 16; // Of each track.
 const MOST_REMEMBERED = 16;
 const MOST_STRAYS = 100;
-
-/** @param {Ask} ask */
-function addressOf({ type, url, range }) {
-  const [path] = url.split(/[?#]/);
-  const cut = path.lastIndexOf("/") + 1;
-  return { place: `${type} ${path.slice(0, cut)}`, name: path.slice(cut) + (range ? `?${range.start}-${range.end}` : "") };
-}
 
 export class Parcel {
   /** @type {Uint8Array<ArrayBuffer> | undefined} */
@@ -61,28 +58,42 @@ export class Parcel {
     this.#spans = [...this.#spans.filter((each) => !touching.includes(each)), merged].sort((a, b) => a.start - b.start);
   }
 
+  /** Its bytes are now another's, and no late part may change them. */
+  empty() {
+    [this.bytes, this.#spans, this.isOver] = [undefined, [], true];
+  }
+
   spend() {
-    [this.isSpent, this.bytes] = [true, undefined];
+    this.empty();
+    this.isSpent = true;
   }
 }
 
 export class Shelf {
-  /** @type {number | null} The rung of the video that the player took last. */
+  /** @type {number | null} The rung of the video that the player asked for last. */
   wantedRung = null;
+  #ties = new Ties();
   /** @type {number[]} Those of the latest pictures. Two come during a change. */
   #rungs = [];
   /** @type {Part[]} They have overtaken their notice. */
   #strays = [];
   /** @type {Parcel[]} The oldest first. */
   #parcels = [];
-  /** @type {Map<string, Set<number>>} The tracks for which each place is proven to stand. */
-  #places = new Map();
-  /** @type {{place: string, name: string, sha256: string, type: string}[]} What the player has had, the newest first. */
-  #had = [];
+  /** @type {Map<string, string | undefined>} The player's folders whose last segment was announced, each with its tie. */
+  #announced = new Map();
+  /** @type {{request: Request, sha256: string}[]} From the CDN, and yet without a notice. */
+  #fetched = [];
+  /** @type {Request[]} For video, the newest first. That one's notice may be yet to come. */
+  #asked = [];
+
+  /** Of a segment of the next higher quality, or 0. */
+  get higherSize() {
+    return this.#parcels.findLast(({ notice }) => notice.rung !== null && notice.rung + 1 === this.wantedRung)?.notice.size ?? 0;
+  }
 
   /** @param {Cargo} cargo */
-  add({ rung, notices, parts, isEarly }) {
-    this.#rungs = [...this.#rungs, rung].slice(-MOST_REMEMBERED);
+  add({ rung, notices, parts, isEarly, isRepeat }) {
+    if (!isRepeat) this.#rungs = [...this.#rungs, rung].slice(-MOST_REMEMBERED);
     for (const notice of notices) this.#announce(notice);
     if (notices.length > 0) for (const part of this.#strays.splice(0)) this.#store(part, true);
     for (const part of parts) this.#store(part, isEarly);
@@ -93,66 +104,94 @@ export class Shelf {
     this.#parcels = [];
   }
 
-  /** @param {Ask} ask */
-  find(ask) {
-    const { place, name } = addressOf(ask);
-    return this.#parcels.findLast(({ notice, isSpent }) => !isSpent && notice.name === name && this.#places.get(place)?.has(notice.track));
+  /** @param {Request} request Nothing, if segments that differ claim its address. */
+  find(request) {
+    const claims = this.#claims(request);
+    if (claims.some(({ notice }) => notice.sha256 !== claims[0].notice.sha256)) return undefined;
+    const tied = claims.filter(({ notice }) => this.#ties.holds(tieOf(notice, request)));
+    return tied.find((parcel) => this.#isComing(parcel)) ?? tied.at(-1);
   }
 
-  /** @type {(ask: Ask) => "notice" | "parts" | null} What may yet come for it. */
-  awaited(ask) {
-    const { place, name } = addressOf(ask);
-    const parcel = this.find(ask);
-    if (parcel) return parcel.missing && !parcel.isOver && (parcel.notice.rung === null || this.#rungs.includes(parcel.notice.rung)) ? "parts" : null;
-    const tracks = this.#places.get(place);
-    // The player may have gone over to another quality in the same folder.
-    const named = this.#parcels.filter(({ notice, isSpent }) => !isSpent && notice.name === name);
-    return tracks && !(named.length === 1 && (named[0].notice.rung === null) === (ask.type === "audio")) ? "notice" : null;
+  /** @type {(request: Request) => "notice" | "parts" | null} What may yet come for it. */
+  awaited(request) {
+    const parcel = this.find(request);
+    if (parcel) return parcel.missing && !parcel.isOver && this.#isComing(parcel) ? "parts" : null;
+    return this.#claims(request).length === 0 && this.#ties.holds(this.#announced.get(request.folder)) ? "notice" : null;
   }
 
-  /** @param {Ask} ask No notice has come for it, so its place must be proven anew. */
-  doubt(ask) {
-    this.#places.delete(addressOf(ask).place);
+  /** @param {Request} request No notice has come for it, so the next from its folder waits for none. */
+  doubt(request) {
+    this.#announced.delete(request.folder);
   }
 
-  /** @type {(ask: Ask, sha256: string) => void} The player has had this, by any way. */
-  noteHad(ask, sha256) {
-    this.#had = [{ ...addressOf(ask), sha256, type: ask.type }, ...this.#had].slice(0, MOST_REMEMBERED);
-    for (const parcel of this.#parcels) this.#match(parcel, this.#had.slice(0, 1));
+  /** @param {Request} request */
+  noteAsked(request) {
+    if (request.type !== "video") return;
+    this.#asked = [request, ...this.#asked.slice(0, 1)];
+    this.#followPlayer();
   }
 
-  /** @type {(part: Part, isEarly?: boolean) => void} */
+  /** @type {(request: Request, sha256: string) => void} The CDN has answered with this. */
+  noteFetched(request, sha256) {
+    this.#fetched = [...this.#fetched, { request, sha256 }].slice(-MOST_REMEMBERED);
+    this.#compare();
+  }
+
+  /** @param {Request} request The player has its answer. */
+  spend(request) {
+    for (const parcel of this.#claims(request)) {
+      parcel.spend();
+      this.#announced.delete(request.folder);
+      this.#announced = new Map([...this.#announced.set(request.folder, tieOf(parcel.notice, request))].slice(-MOST_REMEMBERED));
+    }
+  }
+
+  /** @param {Request} request */
+  #claims(request) {
+    return this.#parcels.filter(({ notice, isSpent }) => !isSpent && tieOf(notice, request));
+  }
+
+  /** @param {Parcel} parcel */
+  #isComing({ notice }) {
+    return notice.rung === null || this.#rungs.includes(notice.rung);
+  }
+
+  /** @type {(part: Part, isEarly?: boolean) => void} Several segments may have the same bytes, as a slate has. */
   #store(part, isEarly) {
-    const at = this.#parcels.findLastIndex(({ notice }) => notice.sha256.startsWith(part.id));
-    if (at < 0) return void (this.#strays = [...this.#strays, part].slice(-MOST_STRAYS));
-    const parcel = this.#parcels[at];
-    parcel.add(part);
-    if (isEarly) return;
+    const alike = this.#parcels.filter(({ notice }) => notice.sha256.startsWith(part.id));
+    if (alike.length === 0) return void (this.#strays = [...this.#strays, part].slice(-MOST_STRAYS));
+    for (const parcel of alike) parcel.add(part);
+    if (isEarly || alike.length > 1) return;
+    const [parcel] = alike;
     parcel.isOver ||= part.offset + part.bytes.length === parcel.notice.size;
-    for (const older of this.#parcels.slice(0, at)) older.isOver ||= older.notice.track === parcel.notice.track;
+    for (const older of this.#parcels.slice(0, this.#parcels.indexOf(parcel))) older.isOver ||= older.notice.track === parcel.notice.track;
   }
 
   /** @param {Notice} notice */
   #announce(notice) {
     const own = this.#parcels.filter((parcel) => parcel.notice.track === notice.track);
-    if (own.some((parcel) => parcel.notice.name === notice.name && parcel.notice.sha256 === notice.sha256)) return;
-    // A name is its segment's only for as long as the playlist lists that.
-    const gone = own.filter((parcel, i) => own.length - i >= Math.min(notice.listed, MOST_KEPT) || parcel.notice.name === notice.name);
-    const parcel = new Parcel(notice);
-    this.#parcels = [...this.#parcels.filter((each) => !gone.includes(each)), parcel];
-    this.#match(parcel, this.#had);
+    const namesakes = own.filter((parcel) => parcel.notice.name === notice.name && parcel.notice.place?.folders === notice.place?.folders);
+    if (namesakes.some((parcel) => parcel.notice.sha256 === notice.sha256)) return;
+    // An address is its segment's only for as long as the playlist lists that.
+    const gone = own.filter((parcel, i) => own.length - i >= Math.min(notice.listed, MOST_KEPT) || namesakes.includes(parcel));
+    this.#parcels = [...this.#parcels.filter((each) => !gone.includes(each)), new Parcel(notice)];
+    this.#compare();
+    this.#followPlayer();
   }
 
-  /** @type {(parcel: Parcel, had: {place: string, name: string, sha256: string, type: string}[]) => void} */
-  #match(parcel, had) {
-    const { name, sha256, track, rung } = parcel.notice;
-    const same = had.find((each) => each.name === name && each.sha256 === sha256);
-    if (!same) return;
-    parcel.spend();
-    const tracks = this.#places.get(same.place) ?? new Set();
-    this.#places.delete(same.place);
-    this.#places = new Map([...this.#places, /** @type {const} */ ([same.place, tracks.add(track)])].slice(-MOST_REMEMBERED));
-    const newer = this.#had.slice(0, this.#had.indexOf(same)).filter(({ type }) => type === same.type);
-    if (rung !== null && newer.length <= 1) this.wantedRung = rung;
+  #compare() {
+    const ready = this.#fetched.filter(({ request }) => this.#claims(request).length > 0);
+    this.#fetched = this.#fetched.filter((each) => !ready.includes(each));
+    for (const { request, sha256 } of ready) {
+      for (const { notice } of this.#claims(request)) this.#ties.judge(tieOf(notice, request) ?? "", notice.sha256, sha256);
+      this.spend(request);
+    }
+  }
+
+  // A wrong guess costs only bytes, so it needs no tie.
+  #followPlayer() {
+    const rungsOf = (/** @type {Request} */ request) => this.#parcels.filter(({ notice }) => notice.rung !== null && tieOf(notice, request)).map(({ notice }) => notice.rung);
+    const rungs = this.#asked.map(rungsOf).find((each) => each.length > 0);
+    if (rungs && !rungs.includes(this.wantedRung)) this.wantedRung = rungs[0];
   }
 }

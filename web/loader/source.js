@@ -1,33 +1,38 @@
 // Answers a player's request for a segment: from the mesh while there is time, and for the rest from the site's CDN.
 
+import { Line } from "./line.js";
+import { hashOf } from "./request.js";
 import { Shelf } from "./shelf.js";
+import { Thrift } from "./thrift.js";
 
 /**
- * @typedef {import("./shelf.js").Ask} Ask
- * @typedef {import("./shelf.js").Range} Range
+ * @typedef {import("./request.js").Request} Request
+ * @typedef {import("./request.js").Range} Range
  * @typedef {(range?: Range) => Promise<ArrayBuffer>} Cdn The player's own way to fetch the segment, or that range of its file.
  */
 
-const SILENCE_MS = 1500; // Cargo comes 25 times a second.
 const FORGET_AFTER_MS = 3000;
 const NOTICE_MS = 4500; // After the player has seen the segment in its playlist.
 const LOOK_MS = 50;
-const CDN_TIMES = 2; // The reserve has room for a fetch that takes so much longer than the slowest of late.
 const LEAST_EFFORT = 0.3; // A short range still takes a round trip.
-const FADING = 0.9; // Of that one's time, with each fetch.
-
-/** @param {BufferSource} bytes */
-const hashOf = async (bytes) => [...new Uint8Array(await crypto.subtle.digest("SHA-256", bytes))].map((byte) => byte.toString(16).padStart(2, "0")).join("");
+const SPARE_SEGMENTS = 2; // For a mesh that falters. The line may have narrowed, and then old times of the CDN say nothing.
+const LEAST_OVERDUE_MS = 400;
+const RANGE_REST_MS = { least: 10_000, most: 600_000 }; // After a range request has failed. It doubles.
 
 export class Source {
   /** Bytes: what the player has had by each way, and all that has come from the mesh. */
   stats = { meshBytes: 0, cdnBytes: 0, receivedBytes: 0 };
+  isResting = false;
+  #thrift = new Thrift();
   #shelf = new Shelf();
+  #line = new Line();
   #spareMs;
   #now;
-  #cargoAt = -Infinity;
-  #cdnMs = 0;
-  #takesRanges = true; // The CDN does.
+  #ranges = { restUntil: -Infinity, nextRestMs: RANGE_REST_MS.least };
+  /** @type {{wasSteady: boolean} | null} While the viewer is wanted in the mesh. */
+  #stay = null;
+  /** @type {Set<{began: number, usualMs: number}>} Those under way at the CDN. */
+  #fetches = new Set();
   /** @type {Set<() => void>} */
   #waiters = new Set();
 
@@ -41,80 +46,132 @@ export class Source {
   }
 
   get isLive() {
-    return this.#now() - this.#cargoAt < SILENCE_MS;
+    return this.#line.hasMesh(this.#now());
   }
 
   get wantedRung() {
     return this.#shelf.wantedRung;
   }
 
+  /** @param {number} bytes A player chooses its quality by how fast segments come. A wait for the mesh says nothing of that, so it is told this. */
+  msFor(bytes) {
+    return this.#line.msFor(bytes);
+  }
+
+  /** @param {boolean} isPaused Call several times a second. Returns whether the mesh is wanted. It joins only while the player has what it needs. */
+  review(isPaused) {
+    const now = this.#now();
+    if (this.#isCrowded(now)) {
+      this.#thrift.makeWay(now);
+      this.#line.doubt();
+    }
+    this.isResting = !this.#thrift.review(now, isPaused, this.stats, this.#line.isRoomy);
+    if (this.isResting) [this.#stay, this.#shelf.wantedRung] = [null, null];
+    else if (this.#fetches.size === 0 && this.#spareMs() > 0 && this.#line.fitsMesh) this.#stay ??= { wasSteady: false };
+    return this.#stay !== null;
+  }
+
   /** @param {import("./shelf.js").Cargo} cargo */
   add(cargo) {
     this.#forgetIfSilent();
-    this.#cargoAt = this.#now();
+    if (!cargo.isRepeat) this.#line.notePicture(this.#now());
+    if (this.#stay) this.#stay.wasSteady ||= this.#line.hasSteadyMesh(this.#now());
     this.#shelf.add(cargo);
     for (const { bytes } of cargo.parts) this.stats.receivedBytes += bytes.length;
     for (const wake of [...this.#waiters]) wake();
   }
 
-  /** @type {(ask: Ask, signal?: AbortSignal) => Promise<void>} Until the mesh has it, or cannot bring more of it in time. */
-  async wait(ask, signal) {
+  /** @type {(request: Request, signal: AbortSignal) => Promise<void>} Until the mesh has it, or cannot bring more of it in time. */
+  async wait(request, signal) {
     const askedAt = this.#now();
-    for (let awaited; (awaited = this.#shelf.awaited(ask)) && this.isLive && !signal?.aborted; await this.#nextLook()) {
+    this.#shelf.noteAsked(request);
+    if (this.#needsReading(request)) return;
+    for (let awaited; (awaited = this.#shelf.awaited(request)) && this.isLive && !signal.aborted; await this.#nextLook()) {
       const isOverdue = awaited === "notice" && this.#now() - askedAt > NOTICE_MS;
-      if (!isOverdue && this.#spareMs() > CDN_TIMES * this.#cdnMs * this.#effortFor(ask)) continue;
-      if (awaited === "notice") this.#shelf.doubt(ask);
+      if (!isOverdue && this.#spareMs() > this.#neededMs(request)) continue;
+      if (awaited === "notice") this.#shelf.doubt(request);
       return;
     }
   }
 
-  /** @type {(ask: Ask, cdn: Cdn) => Promise<ArrayBuffer>} At once. It fails only as `cdn` does for the whole segment. */
-  async take(ask, cdn) {
+  /** @type {(request: Request, cdn: Cdn) => Promise<ArrayBuffer>} At once. It fails only as `cdn` does for the whole segment. */
+  async take(request, cdn) {
     this.#forgetIfSilent();
-    const parcel = this.#shelf.find(ask);
-    const made = parcel?.bytes && (await this.#complete(ask, parcel, parcel.bytes, cdn));
+    const parcel = this.#needsReading(request) ? undefined : this.#shelf.find(request);
+    const made = parcel?.bytes && (await this.#complete(request, parcel, parcel.bytes, cdn));
     if (made) return made;
-    const whole = await this.#fetch(cdn);
-    this.#shelf.noteHad(ask, await hashOf(whole));
+    const whole = await this.#fetch(request, cdn);
+    this.#shelf.noteFetched(request, await hashOf(whole));
     return whole;
   }
 
-  /** @type {(ask: Ask, parcel: import("./shelf.js").Parcel, bytes: Uint8Array<ArrayBuffer>, cdn: Cdn) => Promise<ArrayBuffer | null>} */
-  async #complete(ask, parcel, bytes, cdn) {
+  /** @type {(request: Request, parcel: import("./shelf.js").Parcel, bytes: Uint8Array<ArrayBuffer>, cdn: Cdn) => Promise<ArrayBuffer | null>} */
+  async #complete(request, parcel, bytes, cdn) {
     const { missing, notice } = parcel;
     const lacking = missing ? missing.end - missing.start : 0;
-    if (lacking === notice.size || (missing && !this.#takesRanges)) return null;
+    if (lacking === notice.size) return null;
     if (missing) {
-      const base = ask.range?.start ?? 0;
-      const rest = await this.#fetch(cdn, { start: base + missing.start, end: base + missing.end }).catch((error) => (error?.name === "AbortError" ? Promise.reject(error) : null));
-      this.#takesRanges = rest?.byteLength === lacking;
-      if (!rest || !this.#takesRanges) return null;
+      const rest = this.#takesRanges && (await this.#fetchRange(request, cdn, missing));
+      if (!rest) return null;
       bytes.set(new Uint8Array(rest), missing.start);
     }
-    parcel.spend();
+    parcel.empty();
     if ((await hashOf(bytes)) !== notice.sha256) return null;
-    this.#shelf.noteHad(ask, notice.sha256);
+    this.#shelf.spend(request);
     this.stats.meshBytes += notice.size - lacking;
     return bytes.buffer;
   }
 
-  /** @type {(cdn: Cdn, range?: Range) => Promise<ArrayBuffer>} */
-  async #fetch(cdn, range) {
-    const began = this.#now();
-    const bytes = await cdn(range);
-    this.#cdnMs = Math.max(this.#now() - began, FADING * this.#cdnMs);
-    this.stats.cdnBytes += bytes.byteLength;
-    return bytes;
+  get #takesRanges() {
+    return this.#now() >= this.#ranges.restUntil;
   }
 
-  /** @param {Ask} ask The share of a whole segment's time that the CDN would take for the rest of it. */
-  #effortFor(ask) {
-    const { missing, notice } = this.#shelf.find(ask) ?? {};
+  /** @type {(request: Request, cdn: Cdn, missing: Range) => Promise<ArrayBuffer | null>} */
+  async #fetchRange(request, cdn, { start, end }) {
+    const base = request.range?.start ?? 0;
+    const rest = await this.#fetch(request, cdn, { start: base + start, end: base + end }).catch((error) => (error?.name === "AbortError" ? Promise.reject(error) : null));
+    const [isRight, { nextRestMs }] = [rest?.byteLength === end - start, this.#ranges];
+    this.#ranges = isRight ? { restUntil: -Infinity, nextRestMs: RANGE_REST_MS.least } : { restUntil: this.#now() + nextRestMs, nextRestMs: Math.min(2 * nextRestMs, RANGE_REST_MS.most) };
+    return isRight ? rest : null;
+  }
+
+  /** @type {(request: Request, cdn: Cdn, range?: Range) => Promise<ArrayBuffer>} */
+  async #fetch(request, cdn, range) {
+    const fetch = { began: this.#now(), usualMs: this.#line.fetchMs * (range ? this.#effortFor(request) : 1) };
+    const [received, isAlone] = [this.stats.receivedBytes, !this.#stay];
+    this.#fetches.add(fetch);
+    const answer = await cdn(range).finally(() => this.#fetches.delete(fetch));
+    const [now, bytes] = [this.#now(), answer.byteLength];
+    this.#line.noteFetch(now, request, { ms: now - fetch.began, bytes, isWhole: !range, isAlone, meshBytes: this.stats.receivedBytes - received });
+    this.stats.cdnBytes += bytes;
+    return answer;
+  }
+
+  /** @param {number} now Whether the CDN is slow and the mesh may be why. A mesh that only falters is not left: others depend on this viewer. */
+  #isCrowded(now) {
+    if (!this.#stay) return false;
+    const falters = this.#stay.wasSteady && !this.#line.hasSteadyMesh(now);
+    return [...this.#fetches].some(({ began, usualMs }) => now - began > LEAST_OVERDUE_MS && (this.#spareMs() < 0 || (falters && now - began > usualMs)));
+  }
+
+  /** @param {Request} request Only a fetch shows that the line has widened. */
+  #needsReading({ type, seconds }) {
+    return type === "video" && this.#line.needsReading(this.#now(), this.#shelf.higherSize, seconds);
+  }
+
+  /** @param {Request} request Of buffer beyond the reserve, to go on waiting. */
+  #neededMs(request) {
+    return Math.max(this.#line.fetchMs * this.#effortFor(request), this.#line.hasSteadyMesh(this.#now()) ? 0 : SPARE_SEGMENTS * 1000 * request.seconds);
+  }
+
+  /** @param {Request} request The share of a whole segment's time that the CDN would take for the rest of it. */
+  #effortFor(request) {
+    const { missing, notice } = this.#shelf.find(request) ?? {};
     return missing && notice && this.#takesRanges ? Math.max(LEAST_EFFORT, (missing.end - missing.start) / notice.size) : 1;
   }
 
   #forgetIfSilent() {
-    if (this.#now() - this.#cargoAt > FORGET_AFTER_MS) this.#shelf.clear();
+    if (this.#now() - this.#line.pictureAt > FORGET_AFTER_MS) this.#shelf.clear();
   }
 
   /** @returns {Promise<void>} A hidden tab's timers are slow, and its messages are not. */

@@ -1,0 +1,26 @@
+// A player's request for a segment, with its address in the form that the origin's notices have.
+
+/**
+ * @typedef {{start: number, end: number}} Range Without its end.
+ * @typedef {{type: string, url: string, range?: Range, seconds: number}} Ask Its `type` is "video" or "audio".
+ * @typedef {object} Address
+ * @property {string} name Its last step, and any byte range.
+ * @property {string} folder All before that, and the type.
+ * @property {Map<string, string>} prefixes Each way to cut the folder in two: the first part, by the digest of the second.
+ * @typedef {Ask & Address} Request
+ */
+
+const DIGEST_DIGITS = 16;
+
+/** @param {BufferSource} bytes */
+export const hashOf = async (bytes) => [...new Uint8Array(await crypto.subtle.digest("SHA-256", bytes))].map((byte) => byte.toString(16).padStart(2, "0")).join("");
+
+/** @type {(ask: Ask) => Promise<Request>} */
+export async function requestFor(ask) {
+  const [path] = ask.url.split(/[?#]/);
+  const folder = path.slice(0, path.lastIndexOf("/") + 1);
+  const cuts = [...folder.matchAll(/\//g)].map(({ index }) => index + 1);
+  const digests = await Promise.all(cuts.map((cut) => hashOf(new TextEncoder().encode(folder.slice(cut)))));
+  const prefixes = new Map(cuts.map((cut, i) => [digests[i].slice(0, DIGEST_DIGITS), folder.slice(0, cut)]));
+  return { ...ask, name: path.slice(folder.length) + (ask.range ? `?${ask.range.start}-${ask.range.end}` : ""), folder: `${ask.type} ${folder}`, prefixes };
+}
