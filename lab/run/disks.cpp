@@ -4,6 +4,7 @@
 #include <sstream>
 
 #include "lab/record/fingerprint.h"
+#include "origin/archive/evidence.h"
 
 namespace mixcast::lab {
 namespace {
@@ -57,6 +58,8 @@ void Disks::back_up(Duration now) {
 
 void Disks::end_run(Duration at, Disk next) {
   copy_folder(data(), run_path(runs_.size() - 1));
+  // It stands for the disk itself, and a copy of a killed origin's folder would fail its export.
+  if (mixcast::Disk disk; fs::exists(data())) notice_restore(run_path(runs_.size() - 1), disk).or_else(warn);
   runs_.back().listed = at;
   runs_.push_back({.started = Duration::max(), .listed = Duration::max()});
   if (next == Disk::kKept) return;

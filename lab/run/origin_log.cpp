@@ -71,7 +71,8 @@ void OriginLog::add_event(Duration at, const Event& event) {
     rungs_.clear();
     for (const Event& rung : event["rungs"]) rungs_.push_back(rung["name"]);
   }
-  if (event.value("event", "") != "published") return;
+  // Its predecessor may have the same line. find_unannounced() places the others.
+  if (event.value("event", "") != "published" || event.contains("inherited")) return;
   lines_.push_back({.at = std::min(at, life_.to),
                     .segment = event.value("segment", SegmentId{-1}),
                     .size = event.value("bytes", std::size_t{0}),

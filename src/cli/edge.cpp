@@ -8,6 +8,7 @@
 #include "cli/settings.h"
 #include "cli/web.h"
 #include "edge/credential_text.h"
+#include "edge/shard/shard_relay.h"
 #include "edge/stages.h"
 #include "host/event_link.h"
 #include "origin/api/revocation_file.h"
@@ -225,7 +226,7 @@ void add_capacity_flags(CLI::App& command, EdgeConfig& config) {
       .add_option("--viewers-per-shard", config.viewers_per_shard,
                   "The most that one admits, if CPU and uplink allow")
       ->type_name("N")
-      ->transform(decimal(1, 20'000))
+      ->transform(decimal(1, ShardRelay::kMostViewers))
       ->capture_default_str();
 }
 

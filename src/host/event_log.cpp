@@ -41,9 +41,11 @@ void EventLog::set_ladder(const Ladder& ladder) {
   add_line(Json{{"event", "ladder"}, {"rungs", rungs}}.dump());
 }
 
-void EventLog::published(const Segment& segment, std::string_view sha256, std::span<const Version> versions) {
+void EventLog::published(const Segment& segment, std::string_view sha256, std::span<const Version> versions,
+                         bool is_inherited) {
   if (!outlet_) return;
   Json line{{"event", "published"}, {"segment", segment.id}, {"bytes", segment.size}, {"sha256", sha256}};
+  if (is_inherited) line["inherited"] = true;
   if (!versions.empty()) line["switch_point"] = segment.keyframe;
   for (std::size_t i = 0; i < versions.size(); ++i)
     line["rungs"][ladder_.at(i).name] = {{"bytes", versions[i].size},

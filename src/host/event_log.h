@@ -18,7 +18,9 @@ class EventLog {
 
   // Adds a line if it has changed. Later lines name their rungs by it.
   void set_ladder(const Ladder& ladder);
-  void published(const Segment& segment, std::string_view sha256, std::span<const Version> versions = {});
+  // `is_inherited`: a partner has stored it, and may have written its line too.
+  void published(const Segment& segment, std::string_view sha256, std::span<const Version> versions = {},
+                 bool is_inherited = false);
   void add(const Decoded& event);
   void add(const Played& event);
   void add(const Skipped& event);

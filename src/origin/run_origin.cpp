@@ -189,6 +189,7 @@ class OriginHost {
 
   void advance(Instant now) {
     if (driver_) driver_->deliver(now, partnership_->member());
+    if (announcements_) announcements_->note_heard(partnership_->member().copier().last_dealt());
     if (driver_ && options_.take_notes) share_doubts_of_keys(now);
     publisher_.advance(now);
     log_published();

@@ -34,7 +34,7 @@ LonePast lone_past(const Path& data, const Archive& archive, const KeyMark& mark
                 .marked = mark.found().number,
                 .marked_at = mark.found().time,
                 .ended = mark.ended(),
-                .marked_event = number_of(mark.found().event),
+                .marked_event = mark.found().event,
                 .had_partners = high_water(archive, mark).term != 0};
   past.note_loss(data).or_else(warn);
   return past;

@@ -23,6 +23,13 @@ test("files that cannot be written are named, and others are not created", () =>
     }
   }));
 
+test("an edge is refused more viewers than a shard has links for", () =>
+  Show.of(async (show) => {
+    const program = show.mixcast("check", "edge", "--viewers-per-shard", "8065");
+    assert.notEqual(await program.exited, 0);
+    assert.match(program.err, /--viewers-per-shard.* from 1 to 8064/);
+  }));
+
 test("a port that is used twice is named", () =>
   Show.of(async (show) => {
     assert.match(await check(show, 'metrics = "127.0.0.1:8701"'), /--control and --metrics both use TCP port 8701/);

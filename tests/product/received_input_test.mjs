@@ -163,6 +163,8 @@ async function oldestGivesWay(show) {
 
 async function releasedLog(show) {
   await succeeds(show.run("tar", ["xzf", fileURLToPath(new URL("../recording/released_archives/2f768ab7-log.tar.gz", import.meta.url))]));
+  // No copy has that room, and a copy of a killed server's folder fails its export.
+  await succeeds(show.run("fallocate", ["--keep-size", "--length", "128KiB", join(show.data, "newest")]));
   await exported(show, ">crashed.ts");
   await assertHasClip(show, "crashed.ts");
   await (await show.broadcast("--input", "-", "--no-port-mapping")).stop();

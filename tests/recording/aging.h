@@ -38,9 +38,10 @@ class Shows : public ::testing::Test {
     last_born = segments.back().born;
     Archive copies = Archive::open_copies(data, disk).value();
     copies.end_chunk();
-    const RunId run = identifies || !read_run_notes(data)->empty()
-                          ? RunId{segments.front().id, term, choose_event(data, segments.front()).value()}
-                          : RunId{};
+    RunId run = identifies || !read_run_notes(data)->empty()
+                    ? RunId{segments.front().id, term, choose_event(data, segments.front()).value()}
+                    : RunId{};
+    if (run.event.ordinal != 0 && number_of(run.event) == 0) run.event.random |= 1;  // As format 4 drew it.
     for (Segment& segment : segments) segment.run = run;
     EXPECT_TRUE(copies.commit(segments));
     const auto chunks = list_chunks(copies_in(data));

@@ -1,6 +1,7 @@
 // Events keep the ordinals that their first runs chose, whatever is lost or pruned, and whoever ran them.
 
 #include "origin/archive/archive_thread.h"
+#include "origin/archive/lone_past.h"
 #include "tests/recording/aging.h"
 #include "tests/support/old_formats.h"
 
@@ -57,7 +58,7 @@ TEST_F(EventIdentity, AnOrdinalIsNotUsedAgainWhenAllOfItsEventIsLost) {
   EXPECT_THAT(names(), ElementsAre("1", "3"));
 }
 
-TEST_F(EventIdentity, AnOriginThatStaysUpThroughALongBreakBeginsAnotherEvent) {
+TEST_F(EventIdentity, AnOriginThatStaysUpThroughALongBreakGoesOnWithItsEvent) {
   {
     ArchiveThread writer{Archive::open(data, disk).value(), KeyMark{scratch / "key", {}}};
     for (Segment& segment : numbered(show.cuts(0, show.starts[100]), 0)) {
@@ -67,9 +68,28 @@ TEST_F(EventIdentity, AnOriginThatStaysUpThroughALongBreakBeginsAnotherEvent) {
     for (pollfd news = writer.interest(); writer.pending_bytes() > 0;)
       ASSERT_TRUE(::poll(&news, 1, 60'000) == 1 && writer.take_stored());
   }
-  EXPECT_THAT(names(), ElementsAre("1", "2"));
+  EXPECT_THAT(names(), ElementsAre("1"));
+  EXPECT_EQ(open({.event = "1"}).clips().size(), 100);
   ASSERT_TRUE(prune_archive(data, 0));
-  EXPECT_THAT(names(), ElementsAre("2"));
+  EXPECT_THAT(names(), ElementsAre("1"));
+}
+
+TEST_F(EventIdentity, AnEmptyFolderGoesOnWithTheMarkedEventAfterALongBreakAndNamesWhatItLacks) {
+  const SegmentId marked = number_at(kShowBegins - 1h, 0);
+  const EventId event{7, 0xabULL << 32 | kNumbered};
+  KeyMark{scratch / "key", {}}.advance({marked, 0, kShowBegins - 1h, {}, event});
+  {
+    ArchiveThread writer{Archive::open(data, disk).value(), KeyMark{scratch / "key", {}}};
+    std::vector<Segment> run = numbered(show.cuts(0, show.starts[50]), 0);
+    LonePast past{.marked = marked, .marked_at = kShowBegins - 1h, .marked_event = event};
+    ASSERT_TRUE(past.note_loss(data));
+    past.link(run.front());
+    ASSERT_TRUE(past.note_break(data, run.front()));
+    for (const Segment& segment : run) writer.store(segment);
+    for (pollfd news = writer.interest(); writer.pending_bytes() > 0;)
+      ASSERT_TRUE(::poll(&news, 1, 60'000) == 1 && writer.take_stored());
+  }
+  EXPECT_THAT(open({.event = "7"}).holes(), Contains(HasSubstr("its beginning is missing")));
 }
 
 TEST_F(EventIdentity, AnEmptyOrOldDiskContinuesTheEventThatEtcdOrAPartnerNames) {

@@ -5,7 +5,6 @@
 #include <gmock/gmock.h>
 
 #include "origin/archive/archive.h"
-#include "origin/archive/clock_leap.h"
 #include "origin/archive/kept/keeper.h"
 #include "origin/control/seat.h"
 #include "tests/recording/aging.h"
@@ -26,7 +25,7 @@ class Numbered : public Shows {
     segment.previous = std::exchange(last, segment.id);
     segment.joint = joint;
     segment.run.term = term_;
-    segment.run = {segment.id, term_, drawn.value_or(choose_event(data, segment, occasion, leap).value())};
+    segment.run = {segment.id, term_, drawn.value_or(choose_event(data, segment, occasion).value())};
     Archive copies = Archive::open_copies(data, disk).value();
     copies.end_chunk();
     EXPECT_TRUE(copies.commit(std::vector{segment}));
@@ -35,7 +34,6 @@ class Numbered : public Shows {
   [[nodiscard]] Catalog catalog() const { return read_catalog(data).value(); }
 
   Duration later{};
-  Duration leap{};
   std::optional<EventId> drawn;
 
  private:
@@ -70,12 +68,23 @@ TEST_F(Numbered, NoBreakPartsAnEventWithAnId) {
   EXPECT_TRUE(catalog().notes().breaks.empty());
 }
 
-TEST_F(Numbered, ALongBreakPartsEventsWithoutAnIdButALeapOfTheClockDoesNot) {
+TEST_F(Numbered, NoBreakPartsAnEventWithoutTheApi) {
   const EventId first = run({}, Joint::kBeginsEvent);
   later = 80min;
-  leap = 1h;
   EXPECT_EQ(run({}, Joint::kRestarts), first);
-  later += 100min;
+  later += 100h;
+  EXPECT_EQ(run({}), first);
+  EXPECT_EQ(open({.event = "last"}).clips().size(), 3);
+  EXPECT_TRUE(catalog().notes().breaks.empty());
+  end();
+  EXPECT_EQ(run({}, Joint::kBeginsEvent).ordinal, 2);
+}
+
+TEST_F(Numbered, ALongBreakStillEndsAnEventThatFormatFourBeganWithoutTheApi) {
+  drawn = {1, 0xabc1};
+  run({}, Joint::kBeginsEvent);
+  drawn.reset();
+  later = 80min;
   EXPECT_EQ(run({}, Joint::kRestarts).ordinal, 2);
 }
 
@@ -92,14 +101,6 @@ TEST_F(Numbered, WhatWasOnlySpooledBeforeOrAfterALongBreakIsInTheRecording) {
   const std::vector<Event> events = open().events();
   ASSERT_EQ(events.size(), 1);
   EXPECT_GT(events[0].bytes, before.stream.size() + after.stream.size());
-}
-
-TEST_F(Numbered, ALeapIsKnownOnlyUntilTheNextBoot) {
-  std::filesystem::create_directories(data);
-  ASSERT_TRUE(note_boot(data, kShowBegins));
-  EXPECT_EQ(read_clock_leap(data, kShowBegins + 1h), 1h);
-  std::ofstream{data / "booted"} << "another-boot 1000\n";
-  EXPECT_EQ(read_clock_leap(data, kShowBegins), 0s);
 }
 
 TEST_F(Numbered, AnEventThatAnEarlierVersionHasPartedKeepsBothRecordings) {

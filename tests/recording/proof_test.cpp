@@ -297,7 +297,10 @@ TEST_F(Proof, AnEmptyFolderIsWholeOnlyAfterAnEndedEvent) {
 
 TEST_F(Proof, ALongBreakHidesNoPartOfAnEventWithAnIdFromARestoredFolder) {
   store(run(0, 30, 0));
-  LonePast past{.stored = number(29), .marked = number(49), .marked_at = kShowBegins - 1h, .marked_event = 1};
+  LonePast past{.stored = number(29),
+                .marked = number(49),
+                .marked_at = kShowBegins - 1h,
+                .marked_event = with_number({}, 1)};
   std::vector<Segment> next = run(100, 150, 0);
   ASSERT_TRUE(past.note_loss(data));
   past.link(next[0]);

@@ -91,7 +91,7 @@ TEST_F(Recorded, NamesDamageThatMayHoldAnExcerptsEnd) {
 TEST_F(Recorded, ReadsAChunkOfTheFirstFormatButWritesNoneThatAnOlderProgramWouldMisread) {
   store(term(1, 0, 50));
   const std::string path = list_chunks(folder)->front();
-  ASSERT_TRUE(path.ends_with("-4.chunk"));
+  ASSERT_TRUE(path.ends_with("-5.chunk"));
   std::filesystem::rename(path, path.substr(0, path.rfind('-')) + ".chunk");
   EXPECT_TRUE(play(open()) == show.frames(0, 50));
 }

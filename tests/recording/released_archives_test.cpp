@@ -6,9 +6,10 @@
 
 #include "base/crypto/hex.h"
 #include "origin/archive/archive.h"
+#include "origin/archive/evidence.h"
+#include "origin/archive/kept/input_log.h"
 #include "origin/export/recording.h"
-#include "platform/os/child.h"
-#include "tests/support/scratch.h"
+#include "tests/recording/released.h"
 
 namespace mixcast::testing {
 namespace {
@@ -24,11 +25,12 @@ class ReleasedArchive : public ::testing::TestWithParam<const char*> {
   };
 
   void SetUp() override {
-    const Path source = Path{MIXCAST_SOURCE_DIR} / "tests/recording/released_archives";
-    const Path own = source / fmt::format("{}.tar.gz", GetParam());
-    const Path packed = std::filesystem::exists(own) ? own : source / "folders.tar.gz";
-    ASSERT_TRUE(Child::start({{"tar", "-xzf", packed, "-C", scratch / "", GetParam()}}).value().wait().ok());
-    std::ifstream lines{source / "exports.txt"};
+    unpack_released(GetParam(), scratch);
+    // Unpacked, a killed server's folder is a copy, which hot_copy_test.cpp reads. Here it is the original.
+    if (Disk disk; GetParam() == std::string{"b2691eab"}) {
+      ASSERT_TRUE(notice_restore(scratch / "b2691eab/lone-killed", disk));
+    }
+    std::ifstream lines{released_archives() / "exports.txt"};
     for (Export each; lines >> each.folder >> each.event >> each.exit_code >> each.bytes >> each.sha256;) {
       if (each.folder.starts_with(GetParam())) exports.push_back(each);
     }
@@ -47,8 +49,8 @@ class ReleasedArchive : public ::testing::TestWithParam<const char*> {
     }));
     EXPECT_EQ(stream.size(), expected.bytes);
     EXPECT_EQ(sha256_hex(stream), expected.sha256);
-    EXPECT_EQ(recording->holes().empty() && !recording->open_end(), expected.exit_code == 0)
-        << ::testing::PrintToString(recording->holes());
+    EXPECT_EQ(recording->missing().empty() && !recording->unheard(), expected.exit_code == 0)
+        << ::testing::PrintToString(recording->missing());
   }
 
   Scratch scratch;
@@ -65,6 +67,7 @@ TEST_P(ReleasedArchive, KeepsItsEventsWhenAnotherIsAdded) {
     if (each.event != "all") continue;
     const Path data = scratch / each.folder;
     const std::vector<Event> before = Recording::open(data).value().events();
+    ASSERT_TRUE(adopt_input_log(data, {}));
     Archive archive = Archive::open(data, disk).value();
     const HighWater water = archive.high_water();
     Segment next = noise_segment(water.number + 2h / 1ms, 188);
@@ -82,7 +85,7 @@ TEST_P(ReleasedArchive, KeepsItsEventsWhenAnotherIsAdded) {
 
 INSTANTIATE_TEST_SUITE_P(Commit, ReleasedArchive,
                          ::testing::Values("c39010f", "d3df8346", "4699904", "014d2145", "34a37e05",
-                                           "2f768ab7"),
+                                           "2f768ab7", "b2691eab"),
                          [](const auto& each) { return each.param; });
 
 }  // namespace

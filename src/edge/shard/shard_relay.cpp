@@ -13,7 +13,6 @@ constexpr double kMostForRoots = 0.2;
 constexpr double kMostBooked = 0.9;  // Of the uplink.
 // Of the uplink. A line that is filled to the brim keeps the queue of each burst, and roots would wait in it.
 constexpr double kForBursts = 0.08;
-constexpr int kSpareLinks = 128;
 // DTLS, SCTP and its acknowledgements, statuses and repairs.
 constexpr double kChannelOverhead = 1.12;
 // Until the stream has been measured.

@@ -50,6 +50,9 @@ class EdgePolicy final : public Policy {
 // key. In a ladder it supplies every rung, from one uplink.
 class ShardRelay {
  public:
+  static constexpr int kSpareLinks = 128;
+  static constexpr int kMostViewers = linking::Route::kSlots - kSpareLinks;
+
   ShardRelay(Instant now, const Channel& channel, Rate uplink, int max_viewers, const Seed& seed);
 
   void set_event(const EventState& event);

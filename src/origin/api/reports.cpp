@@ -2,6 +2,7 @@
 
 #include "origin/api/requests.h"
 #include "origin/api/routes.h"
+#include "origin/archive/checksum.h"
 
 namespace mixcast::api {
 namespace {
@@ -63,7 +64,8 @@ Result<Chronicle> Reports::read(EventNumber event) const {
   const Path path = path_of(event);
   if (access(path.c_str(), F_OK) != 0 && errno == ENOENT) return {};
   return read_file(path, kMaxFileBytes).and_then([&](const Bytes& bytes) {
-    return Chronicle::parse(std::string{bytes.begin(), bytes.end()}).map_error([&](const std::string& why) {
+    const std::string text{bytes.begin(), bytes.end()};
+    return Chronicle::parse(fits_checksum(text) ? text : "").map_error([&](const std::string& why) {
       return fmt::format("{}: {}. Remove it to begin the event's report anew", path.string(), why);
     });
   });
@@ -80,7 +82,7 @@ void Reports::turn_to(EventNumber event) {
 void Reports::save() {
   if (!is_unsaved_) return;
   saved_ = host_now();
-  const Result<> saved = replace_file(path_of(event_), open_->stored());
+  const Result<> saved = replace_file(path_of(event_), json_with_checksum(open_->stored()));
   is_unsaved_ = !saved;
   if (!saved && !std::exchange(has_warned_, true))
     warn(fmt::format("the event's report is not saved: {}", saved.error()));

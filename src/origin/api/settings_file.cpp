@@ -6,6 +6,7 @@
 
 #include "base/crypto/crypto.h"
 #include "base/crypto/hex.h"
+#include "origin/archive/checksum.h"
 #include "origin/archive/disk.h"
 
 namespace mixcast::api {
@@ -22,6 +23,7 @@ struct OwnPart {
 };
 
 Result<OwnPart> parse_own_part(const std::string& text) {
+  if (!fits_checksum(text)) return fail("it is damaged");
   try {
     const auto json = nlohmann::json::parse(text);
     return OwnPart{json.value("flags", Values{}), json.value("revocation_lines", std::vector<std::string>{}),
@@ -98,7 +100,8 @@ Result<> SettingsFile::write(const Settings& settings, const std::vector<std::st
   text["flags"] = flag_digests_;
   text["revocation_lines"] = revocation_lines;
   Result<> written =
-      replace_file(folder_ / kFileName, text.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
+      replace_file(folder_ / kFileName,
+                   json_with_checksum(text.dump(2, ' ', false, nlohmann::json::error_handler_t::replace)));
   is_stale_ = !written;
   return written;
 }

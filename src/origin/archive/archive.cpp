@@ -10,6 +10,7 @@
 #include "origin/archive/catalog.h"
 #include "origin/archive/evidence.h"
 #include "origin/archive/freed_room.h"
+#include "origin/archive/hot_copy.h"
 #include "origin/archive/kept/files.h"
 #include "origin/archive/old_formats.h"
 
@@ -63,11 +64,20 @@ Result<Archive> Archive::open_in(const Path& root, const Path& folder, Disk& dis
                                  SegmentId witnessed) {
   if (!create_folders(folder, disk)) return fail_errno("cannot create {}", folder.string());
   return lock_folder(folder).and_then([&](Fd lock) {
-    Archive archive{root, folder, std::move(lock), disk, retention};
-    return (folder == root ? notice_restore(folder, disk) : Result<>{})
-        .and_then([&] { return archive.recover(std::max(witnessed, highest_synced(folder))); })
-        .map([&] { return std::move(archive); });
+    const auto restore = [&] { return notice_restore(folder, disk); };
+    return (folder == root ? note_hot_copy(folder).and_then(restore) : Result<>{}).and_then([&] {
+      Archive archive{root, folder, std::move(lock), disk, retention};
+      if (folder == root) archive.newest_.note_use(Newest::Use::kRunning);
+      return archive.recover(std::max(witnessed, highest_synced(folder))).map([&] {
+        return std::move(archive);
+      });
+    });
   });
+}
+
+Archive::~Archive() {
+  close_chunk();
+  if (lock_ && folder_ == root_) newest_.note_use(Newest::Use::kStopped);
 }
 
 Result<> Archive::commit(std::span<const Segment> segments) {
@@ -143,7 +153,7 @@ void Archive::note_long_break(const Segment& next) const {
     };
     std::ignore = read_archive(root_, take, {next.previous, next.previous});
   }
-  if (!before || next.born - *before <= kLongestBreak || (number_of(event) != 0 && event == next.run.event))
+  if (!before || next.born - *before <= kLongestBreak || (outlasts_breaks(event) && event == next.run.event))
     return;
   // A server that has missed most of an event may name a segment from its middle.
   const auto notes = read_notes(root_).or_else(warn);

@@ -23,7 +23,7 @@ class Archive {
   // Likewise for the second writer of that folder's archive, which stores the copies.
   static Result<Archive> open_copies(const Path& folder, Disk& disk, Retention retention = {});
   Archive(Archive&&) = default;
-  ~Archive() { close_chunk(); }
+  ~Archive();
 
   // They are durable when it returns.
   Result<> commit(std::span<const Segment> segments);

@@ -9,6 +9,7 @@
 #include <charconv>
 
 #include "origin/archive/disk.h"
+#include "origin/archive/fields.h"
 #include "origin/archive/newest.h"
 
 namespace mixcast {
@@ -30,9 +31,6 @@ constexpr std::size_t kSourceBytes = 16;
 constexpr std::size_t kRunBytes = 22;
 constexpr std::size_t kEdgeBytes = kMaxSegmentBytes + 2048;  // More than any record.
 constexpr std::string_view kExtension = ".chunk";
-// Programs that would take a newer field for media refuse a chunk whose name has this after the salt.
-constexpr std::string_view kFormat = "-4";
-constexpr std::array<std::string_view, 3> kFormats{"-2", "-3", kFormat};
 constexpr std::string_view kUnsaltedExtension = ".segments";
 
 struct Record {
@@ -63,8 +61,6 @@ bool names_joint(const Segment& segment) {
 
 bool names_run(const Segment& segment) { return segment.run != RunId{}; }
 
-EventTime read_time(Reader& reader) { return EventTime{Duration{static_cast<std::int64_t>(reader.u64())}}; }
-
 std::size_t size_after_fields(const Segment& segment) {
   return (names_previous(segment) ? kPreviousBytes : 0) + (names_joint(segment) ? kJointBytes : 0) +
          (segment.source ? kSourceBytes : 0) + (names_run(segment) ? kRunBytes : 0) + segment.media.size();
@@ -74,7 +70,7 @@ void write_record(ByteSpan record, Salt salt, std::size_t offset, const Segment&
   Writer body{record.subspan(kMagic.size() + kTagBytes)};
   body.u32(size_after_fields(segment));
   body.u48(segment.id);
-  body.u64(segment.born.time_since_epoch().count());
+  write_time(body, segment.born);
   const int link = names_previous(segment) ? kNamesPrevious
                    : segment.previous != 0 ? kFollowsNumberBefore
                                            : 0;
@@ -85,7 +81,7 @@ void write_record(ByteSpan record, Salt salt, std::size_t offset, const Segment&
   if (names_joint(segment)) {
     body.u8(static_cast<std::uint8_t>(segment.joint));
     body.u48(segment.known.number);
-    body.u64(segment.known.born.time_since_epoch().count());
+    write_time(body, segment.known.born);
   }
   if (segment.source) {
     body.u64(static_cast<std::uint64_t>(segment.source.take));
@@ -124,7 +120,7 @@ std::optional<Record> read_record(ByteView chunk, std::optional<Salt> salt, std:
   const Joint joint{joining.u8()};
   const Witness known{joining.u48(), read_time(joining)};
   Reader taken{rest.bytes((flags & kNamesSource) != 0 ? kSourceBytes : 0)};
-  const TakeOffset source{TakeId{taken.u64()}, static_cast<std::int64_t>(taken.u64())};
+  const TakeOffset source{TakeId{taken.u64()}, read_below(taken, kOffsetLimit)};
   Reader running{rest.bytes((flags & kNamesRun) != 0 ? kRunBytes : 0)};
   const RunId run{running.u48(), running.u32(), {running.u32(), running.u64()}};
   const ByteView media = rest.bytes(rest.remaining());
@@ -143,12 +139,20 @@ std::optional<Record> read_record(ByteView chunk, std::optional<Salt> salt, std:
                 chunk.size() - reader.remaining()};
 }
 
+std::string suffix_of(int format) { return format > 1 ? fmt::format("-{}", format) : ""; }
+
+// A later format reads as the first, whose salt then does not fit.
+int format_in(std::string_view stem) {
+  int format = kFormat;
+  while (!stem.ends_with(suffix_of(format))) --format;
+  return format;
+}
+
 // Without its salt a chunk would read as one torn write, which a restart cuts off.
 Result<std::optional<Salt>> salt_in_name(const Path& path) {
   if (path.extension() == kUnsaltedExtension) return std::nullopt;
   std::string name = path.stem();
-  if (std::ranges::any_of(kFormats, [&](std::string_view each) { return name.ends_with(each); }))
-    name.resize(name.size() - kFormat.size());
+  name.resize(name.size() - suffix_of(format_in(name)).size());
   const std::string digits = name.substr(name.find('-') + 1);
   std::uint64_t salt = 0;
   std::from_chars(digits.data(), digits.data() + digits.size(), salt, 16);
@@ -314,29 +318,27 @@ Result<Chunk> read_chunk_edges(const ChunkFile& file) {
 
 std::optional<ChunkName> parse_chunk_name(const Path& path) {
   const std::optional<Salt> salt = salt_in_name(path).value_or(std::nullopt);
-  const std::string name = path.stem();
   if (!salt) return std::nullopt;
-  return ChunkName{*salt, name.end()[-2] == '-' ? name.back() - '0' : 1};
+  return ChunkName{*salt, format_in(path.stem().string())};
 }
 
 Path chunk_path(const Path& folder, SegmentId first, Salt salt, int format) {
   return folder / fmt::format("{:015}-{:016x}{}{}", first, static_cast<std::uint64_t>(salt),
-                              format > 1 ? kFormats.at(format - 2) : "", kExtension);
+                              suffix_of(format), kExtension);
 }
 
-SegmentId first_in_chunk(const Path& path) { return std::strtoll(path.filename().c_str(), nullptr, 10); }
+SegmentId first_in_chunk(const Path& path) { return Fields{path.stem().string()}.number(); }
 
-bool names_runs(const Path& path) { return path.stem().string().ends_with(kFormat); }
+bool names_runs(const Path& path) { return format_in(path.stem().string()) >= 4; }
 
 std::optional<EventTime> birth_in_chunk(const Path& path) {
+  const auto name = parse_chunk_name(path);
+  if (!name) return std::nullopt;
   const Fd file{::open(path.c_str(), O_RDONLY | O_CLOEXEC)};
-  std::array<std::uint8_t, kMagic.size() + kTagBytes + kFieldBytes> head{};
-  if (path.extension() != kExtension || ::read(file.get(), head.data(), head.size()) != std::ssize(head))
-    return std::nullopt;
-  Reader reader{head};
-  if (!std::ranges::equal(reader.bytes(kMagic.size()), kMagic)) return std::nullopt;
-  std::ignore = reader.bytes(kTagBytes + 4 + 6);
-  return read_time(reader);
+  const std::size_t size = Reader{read_edge(file, kMagic.size() + kTagBytes, 4)}.u32();
+  const std::size_t bytes = std::min(kMagic.size() + kTagBytes + kFieldBytes + size, kEdgeBytes);
+  const auto head = read_record(read_edge(file, 0, bytes), name->salt, 0);
+  return head ? std::optional{head->segment.born} : std::nullopt;
 }
 
 Result<std::vector<Path>> list_chunks(const Path& folder) {

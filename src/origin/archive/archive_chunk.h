@@ -9,9 +9,10 @@
 
 namespace mixcast {
 
-// An archive is a folder of chunks, each named FIRST-SALT-4.chunk for its first segment, a random salt and
+// An archive is a folder of chunks, each named FIRST-SALT-5.chunk for its first segment, a random salt and
 // the format. The first format has no number, and no `previous`. The second has no joints, and the third no
-// takes or runs. A chunk is a series of records of one run. A record, little-endian:
+// takes or runs. The fourth has the same records as the fifth, and fewer markers beside them. A chunk is a
+// series of records of one run. A record, little-endian:
 //
 //   "MXSG" | tag (8) | size of the rest (4) | segment (6) | birth in µs (8) | flags (1) | [previous (6)] |
 //   [joint (1) | known number (6) | its birth (8)] | [take (8) | offset in it (8)] |
@@ -28,6 +29,10 @@ namespace mixcast {
 // which of the other fields in brackets are there.
 //
 // What an origin has copied from its partners is in chunks too, in a folder inside its own.
+
+// Every earlier program refuses a chunk of a later format. So this rises with whatever one would misread in a
+// folder: a field, a marker or a checksum.
+inline constexpr int kFormat = 5;
 
 inline constexpr std::size_t kChunkBytes = 16 << 20;  // At most; only its last commit ends beyond that.
 
@@ -68,15 +73,15 @@ inline constexpr SegmentId kAllSynced = INT64_MAX;
 
 struct ChunkName {
   Salt salt{};
-  int format = 4;
+  int format = kFormat;
 };
 // Nothing for a chunk without a salt, or of a later format.
 std::optional<ChunkName> parse_chunk_name(const Path& path);
 Path chunk_path(const Path& folder, SegmentId first, Salt salt, int format = ChunkName{}.format);
 SegmentId first_in_chunk(const Path& path);
-// Whether it is of format 4.
+// Whether it is of format 4 or later.
 bool names_runs(const Path& path);
-// That of its first record, whose tag is not checked.
+// That of its first record, unless that is damaged.
 std::optional<EventTime> birth_in_chunk(const Path& path);
 // Of one folder, oldest first.
 Result<std::vector<Path>> list_chunks(const Path& folder);

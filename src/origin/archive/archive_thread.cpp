@@ -3,7 +3,6 @@
 #include <sys/eventfd.h>
 
 #include "origin/archive/catalog.h"
-#include "origin/archive/clock_leap.h"
 
 #include "base/crypto/hex.h"
 
@@ -15,9 +14,6 @@ constexpr std::ptrdiff_t kMaxBatch = 128;
 bool continues_run(const Segment& next, SegmentId last, EventTime last_born, Term term) {
   return next.id == last + 1 && next.run.term == term && next.born - last_born <= kLongestBreak;
 }
-
-// It is too early by as long as the segment has waited.
-EventTime boot_as_dated_by(const Segment& segment) { return segment.born - host_now().time_since_epoch(); }
 
 // A new folder that follows an ended event counts its own from 1.
 Segment with_event_of(const KeyMark& mark, Segment first) {
@@ -111,8 +107,7 @@ Result<> ArchiveThread::assign_run(std::span<Segment> batch) {
     std::unique_lock lock{mutex_};
     const Occasion occasion = occasion_;
     lock.unlock();
-    const auto event = choose_event(archive_.root(), with_event_of(mark_, first), occasion,
-                                    read_clock_leap(archive_.root(), boot_as_dated_by(first)));
+    const auto event = choose_event(archive_.root(), with_event_of(mark_, first), occasion);
     if (!event) return fail("{}", event.error());
     run_ = {first.id, first.run.term, *event};
   }
@@ -125,8 +120,6 @@ Result<> ArchiveThread::assign_run(std::span<Segment> batch) {
 Result<> ArchiveThread::commit(std::vector<Segment> batch) {
   if (auto assigned = assign_run(batch); !assigned) return assigned;
   if (auto committed = archive_.commit(batch); !committed) return committed;
-  if (batch.front().id == run_.first)
-    note_boot(archive_.root(), boot_as_dated_by(batch.front())).or_else(warn);
   HighWater reached = archive_.high_water();
   reached.add(HighWater{.term = run_.term});
   mark_.advance(reached);

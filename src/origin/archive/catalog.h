@@ -9,7 +9,8 @@
 
 namespace mixcast {
 
-// After this long without input, the next input begins another event, unless the API has given it an id.
+// After this long without input, the next input begins another run. Before format 5 it began another event
+// too, unless the API had given that an id.
 inline constexpr Duration kLongestBreak = 30min;
 // Input that nobody has published waits this long for an election.
 inline constexpr Duration kLongestKept = 2min;
@@ -143,8 +144,6 @@ Result<Catalog> read_catalog(const Path& folder);
 
 // For the run that begins with `first`: the event that it continues, or else a new one with the next ordinal.
 // `first.run.event` may name the newest event that etcd, a partner or the key's mark knows of.
-// `clock_leap`: so much of the time since the last run is known not to have passed.
-Result<EventId> choose_event(const Path& folder, const Segment& first, const Occasion& occasion = {},
-                             Duration clock_leap = {});
+Result<EventId> choose_event(const Path& folder, const Segment& first, const Occasion& occasion = {});
 
 }  // namespace mixcast

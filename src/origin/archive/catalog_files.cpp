@@ -2,10 +2,10 @@
 #include <fcntl.h>
 
 #include <algorithm>
-#include <sstream>
 
 #include "origin/archive/catalog.h"
 #include "origin/archive/disk.h"
+#include "origin/archive/fields.h"
 #include "origin/archive/kept/files.h"
 
 namespace mixcast {
@@ -22,17 +22,15 @@ std::string name_of(const RunNote& note) {
 std::optional<RunNote> parse_name(const Path& file) {
   const bool is_move = file.extension() == ".moved";
   if (!is_move && file.extension() != ".run") return std::nullopt;
-  std::string name = file.stem();
-  std::ranges::replace(name, '-', ' ');
-  std::istringstream fields{name};
-  RunId run;
-  std::int64_t ms = 0;
-  fields >> run.event.ordinal >> std::hex >> run.event.random >> std::dec >> run.first >> run.term >> ms;
-  SegmentId from = 0;
-  std::int64_t before_ms = 0;
-  if (is_move) fields >> from >> before_ms;
-  if (!fields || (run.first | ms | from | before_ms) >> 48 != 0) return std::nullopt;
-  return RunNote{run, EventTime{ms * 1ms}, from, EventTime{before_ms * 1ms}};
+  const std::string name = file.stem();
+  Fields fields{name};
+  const EventId event{fields.u32(), fields.hex()};
+  RunNote note{{fields.number(), static_cast<Term>(fields.number(kLastTerm)), event}, fields.ms()};
+  if (is_move) {
+    note.moved_from = fields.number();
+    note.born_before = fields.ms();
+  }
+  return fields.ok() ? std::optional{note} : std::nullopt;
 }
 
 Result<StoredRuns> read_runs(const Path& folder) {
@@ -92,39 +90,31 @@ std::optional<EventId> event_continued_by(const Catalog& catalog, const Segment&
   return std::nullopt;
 }
 
-// Whether etcd, a partner or the key's mark has that event as under way. A new archive counts its ids anew.
+// Whether etcd, a partner or the key's mark has that event as under way.
 bool has_heard_of(EventNumber number, const Segment& first) {
-  return number_of(first.run.event) == number && first.known.born != EventTime{} &&
-         (first.joint != Joint::kBeginsArchive || first.born - first.known.born <= kLongestBreak);
+  const EventId heard_of = first.run.event;
+  return outlasts_breaks(heard_of) && number_of(heard_of) == number && first.known.born != EventTime{};
 }
 
-// Only an End parts one of the API's events, however long its break was, or seems by a wrong clock.
+// Only an End parts an event, however long its break was, or seems by a wrong clock.
 std::optional<EventId> open_event_with(EventNumber number, const Catalog& catalog, const Segment& first) {
   const StoredRun& run = *catalog.run_below(first.id);
-  if (number == 0 || run.follows_end()) return std::nullopt;
+  if (run.follows_end()) return std::nullopt;
   const EventId heard_of = first.run.event;
   if (heard_of.ordinal > highest_ordinal(catalog))
     return has_heard_of(number, first) ? std::optional{heard_of} : std::nullopt;
   if (run.event == 0) return std::nullopt;
   const Catalog::Entry& last = catalog.events()[run.event - 1];
-  if (last.number != number || last.end || last.is_moved) return std::nullopt;
-  return with_number(last.id, number);
+  const EventId id = with_number(last.id, last.number);
+  if (!outlasts_breaks(id) || last.number != number || last.end || last.is_moved) return std::nullopt;
+  return id;
 }
 
-std::optional<EventId> event_before_leap(const Catalog& catalog, const Segment& first, Duration leap) {
-  const StoredRun& run = *catalog.run_below(first.id);
-  if (run.event == 0 || run.joint != Joint::kRestarts) return std::nullopt;
-  const Catalog::Entry& last = catalog.events()[run.event - 1];
-  if (last.end || last.is_moved || first.born - leap - last.last_born > kLongestBreak) return std::nullopt;
-  return with_number(last.id, last.number);
-}
-
-EventId choose_from(const Catalog& catalog, const Segment& first, const Occasion& occasion, Duration leap) {
-  const std::uint64_t fresh = Reader{fresh_seed()}.u64() | 1;
+EventId choose_from(const Catalog& catalog, const Segment& first, const Occasion& occasion) {
+  const std::uint64_t fresh = Reader{fresh_seed()}.u64() << 32 | kNumbered;
   const EventId heard_of = first.run.event;
   std::optional<EventId> id = event_continued_by(catalog, first);
   if (!id) id = open_event_with(occasion.event, catalog, first);
-  if (!id) id = event_before_leap(catalog, first, leap);
   if (id) {
     if (id->random == 0) id->random = fresh;
     const bool is_ours =
@@ -177,8 +167,7 @@ Result<Catalog> read_catalog(const Path& folder) {
   });
 }
 
-Result<EventId> choose_event(const Path& folder, const Segment& first, const Occasion& occasion,
-                             Duration clock_leap) {
+Result<EventId> choose_event(const Path& folder, const Segment& first, const Occasion& occasion) {
   return read_runs(folder).and_then([&](StoredRuns runs) {
     const StoredRun run{{.first = first.id}, first.id,       first.id,   first.born,
                         first.born,          first.previous, first.joint};
@@ -189,7 +178,7 @@ Result<EventId> choose_event(const Path& folder, const Segment& first, const Occ
                                  first.born);
     };
     return read_notes(folder).and_then(with_run).map(
-        [&](const Catalog& catalog) { return choose_from(catalog, first, occasion, clock_leap); });
+        [&](const Catalog& catalog) { return choose_from(catalog, first, occasion); });
   });
 }
 

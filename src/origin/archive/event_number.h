@@ -9,12 +9,14 @@ namespace mixcast {
 using EventNumber = std::int64_t;
 inline constexpr EventNumber kLastEventNumber = 0xff'ffff;
 
-// Every record names its event's number, in bits 8 to 31 of EventId::random, above this byte. An id without a
-// number is odd, or 0.
+// Every record names its event's number, in bits 8 to 31 of EventId::random, above this byte. Before format
+// 5 an id without a number was odd, or 0, and a long break ended its event.
 inline constexpr std::uint64_t kNumbered = 0xe0;
 
+constexpr bool outlasts_breaks(const EventId& id) { return (id.random & 0xff) == kNumbered; }
+
 constexpr EventNumber number_of(const EventId& id) {
-  return (id.random & 0xff) == kNumbered ? static_cast<EventNumber>(id.random >> 8) & kLastEventNumber : 0;
+  return outlasts_breaks(id) ? static_cast<EventNumber>(id.random >> 8) & kLastEventNumber : 0;
 }
 
 constexpr EventId with_number(EventId id, EventNumber number) {

@@ -55,10 +55,11 @@ std::optional<EventTime> birth_of(const Path& file) {
   return EventTime{status.stx_btime.tv_sec * 1s + status.stx_btime.tv_nsec / 1000 * 1us};
 }
 
-// The file counts while it is empty. It is never removed, since a backup would not learn of that.
-bool is_marked_alone(const Path& folder) {
-  struct stat status {};
-  return ::stat((folder / kAlone).c_str(), &status) == 0 && status.st_size == 0;
+// A `newest` that is missing, empty or all zeros is new or damaged, and no backup's: it is given a number
+// before anything is stored.
+bool is_blank(const Path& newest) {
+  return !is_there(newest) ||
+         std::ranges::all_of(read_file(newest, 4096).value_or(Bytes{1}), std::logical_not{});
 }
 
 bool unmark_alone(const Path& folder) {
@@ -132,10 +133,7 @@ std::optional<Duration> disk_age(const Path& folder) {
 Result<> notice_restore(const Path& folder, Disk& disk) {
   Newest newest{folder};
   const Fd file{::open(newest.path().c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644)};
-  // One that is empty or all zeros is new or damaged, and no backup's: it is given a number before anything
-  // is stored.
-  const bool is_empty = std::ranges::all_of(read_file(newest.path(), 4096).value_or(Bytes{1}),
-                                            [](std::uint8_t byte) { return byte == 0; });
+  const bool is_empty = is_blank(newest.path());
   if (is_sealed(file) && !is_empty) return {};
   if (const Path level = folder / kLevel; !is_empty && is_there(level)) {
     const Path draft = folder / "draft";
@@ -158,6 +156,17 @@ bool is_original(const Path& folder) {
   const Fd file{::open(Newest{folder}.path().c_str(), O_RDONLY | O_CLOEXEC)};
   return file && (is_sealed(file) ||
                   (is_there(folder / kDated) && !was_changed_since_written(file) && !has_lost_date(folder)));
+}
+
+bool is_copy(const Path& folder) {
+  const Newest newest{folder};
+  return newest.was_read() && !is_blank(newest.path()) && !is_original(folder);
+}
+
+// The file counts while it is empty. It is never removed, since a backup would not learn of that.
+bool is_marked_alone(const Path& folder) {
+  struct stat status {};
+  return ::stat((folder / kAlone).c_str(), &status) == 0 && status.st_size == 0;
 }
 
 Result<> mark_alone(const Path& folder) {

@@ -43,9 +43,13 @@ Result<> notice_restore(const Path& folder, Disk& disk);
 // Whether the last origin left the folder so, by the same signs. Call it before notice_restore().
 [[nodiscard]] bool is_original(const Path& folder);
 
+// Whether it shows those signs. A folder that is new, or whose `newest` is lost, is neither.
+[[nodiscard]] bool is_copy(const Path& folder);
+
 // Marks the archive as that of an origin without partners, whose end needs nobody's word. An event that it
 // had with partners, and did not see ended, stays in doubt until it meets them again.
 Result<> mark_alone(const Path& folder);
+[[nodiscard]] bool is_marked_alone(const Path& folder);
 
 // All that an archive's folder knows beside its segments.
 struct Evidence {

@@ -4,6 +4,8 @@
 
 #include <map>
 
+#include "origin/archive/fields.h"
+
 namespace mixcast {
 namespace {
 
@@ -15,7 +17,6 @@ using Entries = std::map<std::pair<std::string, std::uint64_t>, ChunkSummary>;
 
 Path index_in(const Path& folder) { return folder / "index"; }
 Entries::key_type key_of(const ChunkFile& file) { return {file.path.filename(), file.bytes}; }
-EventTime read_time(Reader& in) { return EventTime{Duration{static_cast<std::int64_t>(in.u64())}}; }
 
 Bytes encode(const ChunkSummary& summary) {
   const std::string name = summary.file.path.filename();
@@ -26,10 +27,10 @@ Bytes encode(const ChunkSummary& summary) {
   std::ranges::copy(name, out.reserve(name.size()).begin());
   out.u32(summary.file.bytes);
   out.u48(summary.last);
-  out.u64(summary.last_born.time_since_epoch().count());
+  write_time(out, summary.last_born);
   for (const auto& [number, born, offset] : summary.keyframes) {
     out.u48(number);
-    out.u64(born.time_since_epoch().count());
+    write_time(out, born);
     out.u32(offset);
   }
   const Bytes body = encode_commit({&record, 1}, Salt{}, 0);

@@ -3,10 +3,10 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
-#include <sstream>
-
 #include "base/crypto/hex.h"
+#include "origin/archive/checksum.h"
 #include "origin/archive/evidence.h"
+#include "origin/archive/fields.h"
 #include "origin/archive/key_file.h"
 
 namespace mixcast {
@@ -14,6 +14,15 @@ namespace {
 
 // Another thread writes the API's event, so that has a line of its own, behind the longest first one.
 constexpr std::size_t kSecondLine = 256;
+
+// What follows the prefix in the line that begins at `at`. A line that is damaged has nothing.
+Fields fields_at(std::string_view text, std::size_t at, std::string_view prefix) {
+  text.remove_prefix(std::min(at, text.size()));
+  const std::size_t end = text.substr(0, kSecondLine).find('\n');
+  const std::string_view line =
+      end == std::string::npos ? "" : checked_line(text.substr(0, end)).value_or("");
+  return Fields{line.starts_with(prefix) ? line.substr(prefix.size()) : ""};
+}
 
 }  // namespace
 
@@ -24,18 +33,30 @@ KeyMark::KeyMark(const Path& key_file, const ChannelId& channel)
     was_read_ = fail("{}. Remove that file if it is lost for good", bytes.error());
   if (!bytes) return;
   const std::string text{bytes->begin(), bytes->end()};
-  if (text.size() > kSecondLine && text.substr(kSecondLine).starts_with(prefix_))
-    std::istringstream{text.substr(kSecondLine + prefix_.size())} >> running_;
-  const std::string line = text.substr(0, std::min(text.find('\n'), kSecondLine) + 1);
-  if (!line.starts_with(prefix_)) return;
+  running_ = fields_at(text, kSecondLine, prefix_).number(kLastEventNumber + 1);
   const Fd writable{::open(path_.c_str(), O_WRONLY | O_CLOEXEC)};
-  key_is_new_ = writable && line == line_for_new_key(writable);
-  // Earlier versions wrote only the time.
-  std::istringstream fields{line.substr(prefix_.size())};
-  if (std::int64_t us = 0; fields >> us && us != 0) found_.time = EventTime{Duration{us}};
-  fields >> found_.number >> found_.term >> ended_ >> lent_ >> found_.event.ordinal >> std::hex >>
-      found_.event.random;
-  if (SegmentId id = 0; fields >> id) is_original_ = id == file_id(path_);
+  key_is_new_ = writable && text.starts_with(line_for_new_key(writable));
+  read_first_line(fields_at(text, 0, prefix_));
+}
+
+// The first version wrote only the time, and later ones more and more.
+void KeyMark::read_first_line(Fields fields) {
+  const auto next = [&](std::int64_t limit = kNumberLimit) {
+    return fields.has_more() ? fields.number(limit) : 0;
+  };
+  const auto next_hex = [&] { return fields.has_more() ? fields.hex() : 0; };
+  const EventTime time = fields.us();
+  HighWater water{.number = next(), .term = static_cast<Term>(next(kLastTerm))};
+  const SegmentId ended = next();
+  const bool lent = next(2) != 0;
+  water.event = {static_cast<std::uint32_t>(next(UINT32_MAX)), next_hex()};
+  const std::uint64_t id = next_hex();
+  if (!fields.ok()) return;
+  if (time != EventTime{}) water.time = time;
+  found_ = water;
+  ended_ = ended;
+  lent_ = lent;
+  is_original_ = id != 0 && std::cmp_equal(id, file_id(path_));
 }
 
 std::optional<KeyMark> KeyMark::beside(const Path& key_file) {
@@ -63,9 +84,11 @@ void KeyMark::advance(HighWater reached) {
   if (first) id_ = file_id(path_);
   // Always as long, so that each covers the last.
   const std::string line =
-      fmt::format("{}{:020} {:015} {:010} {:015} {:d} {:010} {:016x} {:012x}\n", prefix_,
-                  reached.time.value_or(EventTime{}).time_since_epoch().count(), reached.number, reached.term,
-                  ended_, lent_, reached.event.ordinal, reached.event.random, id_);
+      line_with_checksum(fmt::format("{}{:020} {:015} {:010} {:015} {:d} {:010} {:016x} {:012x}", prefix_,
+                                     reached.time.value_or(EventTime{}).time_since_epoch().count(),
+                                     reached.number, reached.term, ended_, lent_, reached.event.ordinal,
+                                     reached.event.random, id_)) +
+      '\n';
   Disk disk;
   if (*file_ && disk.write(*file_, 0, Bytes{line.begin(), line.end()}) &&
       (!first || (disk.sync(*file_) && disk.sync_entry(path_))))
@@ -87,7 +110,7 @@ void KeyMark::note_running(const Path& key_file, const ChannelId& channel, Event
   const KeyMark mark{key_file, channel};
   if (mark.running_ == event) return;
   const Fd file{::open(mark.path_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600)};
-  const std::string line = fmt::format("{}{:08}\n", mark.prefix_, event);
+  const std::string line = line_with_checksum(fmt::format("{}{:08}", mark.prefix_, event)) + '\n';
   Disk disk;
   std::ignore = file && disk.write(file, kSecondLine, Bytes{line.begin(), line.end()}) && disk.sync(file) &&
                 disk.sync_entry(mark.path_);

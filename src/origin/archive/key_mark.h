@@ -4,6 +4,7 @@
 
 #include "origin/archive/disk.h"
 #include "origin/archive/event_number.h"
+#include "origin/archive/fields.h"
 #include "origin/archive/high_water.h"
 
 namespace mixcast {
@@ -13,7 +14,7 @@ namespace mixcast {
 // A key that has just been made has a mark too, which says that no number was ever used.
 class KeyMark {
  public:
-  // A mark that is missing, or of another key, says nothing.
+  // A mark that is missing, damaged or of another key, says nothing.
   KeyMark(const Path& key_file, const ChannelId& channel);
 
   // That of the key in this file, if it can be read.
@@ -48,6 +49,7 @@ class KeyMark {
   static void note_running(const Path& key_file, const ChannelId& channel, EventNumber event);
 
  private:
+  void read_first_line(Fields fields);
   [[nodiscard]] std::string line_for_new_key(const Fd& file) const;
 
   Path path_;

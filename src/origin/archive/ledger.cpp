@@ -2,7 +2,8 @@
 
 #include <algorithm>
 #include <ranges>
-#include <sstream>
+
+#include "origin/archive/fields.h"
 
 namespace mixcast {
 
@@ -29,21 +30,16 @@ void Ledger::add(const Ledger& other) {
 void Ledger::add(const std::string& word) {
   const std::size_t dot = std::min(word.find('.'), word.size());
   const std::string kind = word.substr(dot);
-  std::string numbers = word.substr(0, dot);
-  std::ranges::replace(numbers, '-', ' ');
-  std::istringstream fields{numbers};
-  EventNumber event = 0;
-  std::int64_t ms = 0;
-  EventId id;
-  fields >> event;
-  if (kind == ".opened") add(event, {});
-  if (kind == ".begun") add(event, {.begun = true});
-  if (kind == ".spooled") add(event, {.spooled = true});
-  if (kind == ".empty") add(event, {.empty = true});
-  if (kind == ".oldkey") add(event, {.old_key = true});
-  if (kind == ".order" && fields >> ms && ms >> 48 == 0) add(event, {.ordered = EventTime{ms * 1ms}});
-  if (kind == ".inherits" && fields >> id.ordinal) add(event, {.inherited = id.ordinal});
-  if (kind == ".close" && fields >> id.ordinal >> std::hex >> id.random) add(event, {.recording = id});
+  Fields fields{std::string_view{word}.substr(0, dot)};
+  const EventNumber event = fields.number();
+  Entry facts{.begun = kind == ".begun",
+              .spooled = kind == ".spooled",
+              .empty = kind == ".empty",
+              .old_key = kind == ".oldkey"};
+  if (kind == ".order") facts.ordered = fields.ms();
+  if (kind == ".inherits") facts.inherited = fields.u32();
+  if (kind == ".close") facts.recording = EventId{fields.u32(), fields.hex()};
+  if (fields.ok() && (facts != Entry{} || kind == ".opened")) add(event, facts);
 }
 
 std::set<std::string> Ledger::words() const {

@@ -43,8 +43,8 @@ void LonePast::link(Segment& first) const {
 
 Result<> LonePast::note_break(const Path& folder, const Segment& first) const {
   const bool is_missed = first.previous == marked && marked > std::max(stored, ended);
-  const bool goes_on = marked_event != 0 && first.joint != Joint::kBeginsArchive;
-  if (!is_missed || goes_on || !marked_at || first.born - *marked_at <= kLongestBreak) return {};
+  if (!is_missed || outlasts_breaks(marked_event) || !marked_at || first.born - *marked_at <= kLongestBreak)
+    return {};
   return write_note(folder, NoteKind::kBreak, marked);
 }
 

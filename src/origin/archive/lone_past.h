@@ -15,7 +15,7 @@ struct LonePast {
   std::optional<EventTime> marked_at;  // About when that was born.
   SegmentId told = 0;                  // The same as trackers and viewers tell.
   SegmentId ended = 0;                 // All up to this number belongs to events that were ended.
-  EventNumber marked_event = 0;        // And the API's event that it is of.
+  EventId marked_event;                // That of `marked`.
   bool had_partners = false;           // Its key has had a term.
 
   [[nodiscard]] SegmentId on_disk() const { return std::max(stored, notes.highest()); }
@@ -30,7 +30,7 @@ struct LonePast {
   Result<> note_loss(const Path& folder);
   // Joins the run's first segment to own_last(). It is always higher than last().
   void link(Segment& first) const;
-  // After link(): so that a folder which has missed an event that nobody ended can export the next.
+  // After link(): so that a folder which has missed an event that a break ended can export the next.
   Result<> note_break(const Path& folder, const Segment& first) const;
 };
 

@@ -9,12 +9,18 @@ namespace mixcast {
 // synced itself. So a power cut may leave it behind, but it is never ahead.
 class Newest {
  public:
+  // Of the folder, when the file was written. A copy keeps that word for ever.
+  enum class Use { kUnsaid, kRunning, kStopped };
+
   explicit Newest(const Path& folder);
 
   // It never falls.
   void advance(SegmentId synced);
   // Though the number has not risen, or is 0.
   void write();
+  // It leaves a file alone that the disk has refused.
+  void note_use(Use use);
+  [[nodiscard]] Use use() const { return use_; }
   // 0 if the file is missing or damaged.
   [[nodiscard]] SegmentId number() const { return number_; }
   // Fails if the file is there, and the disk has refused it.
@@ -24,6 +30,7 @@ class Newest {
  private:
   Path path_;
   SegmentId number_ = 0;
+  Use use_ = Use::kUnsaid;
   Result<> was_read_;
   Fd file_;
 };

@@ -2,33 +2,38 @@
 
 #include <fcntl.h>
 
-#include <sstream>
-
+#include "origin/archive/archive_chunk.h"
 #include "origin/archive/disk.h"
+#include "origin/archive/fields.h"
 
 namespace mixcast {
 namespace {
 
-constexpr std::array kExtensions{".end",  ".stop",   ".reached", ".break", ".floor", ".began",
-                                 ".open", ".closed", ".over",    ".time",  ".leave", ".ahead",
-                                 ".seen", ".cutoff", ".met",     ".blank", ".blind", ".opened",
-                                 ".free", ".apart",  ".goodbye", ".oldkey"};
+constexpr std::array kExtensions{".end",  ".stop",   ".reached", ".break",  ".floor", ".began",
+                                 ".open", ".closed", ".over",    ".time",   ".leave", ".ahead",
+                                 ".seen", ".cutoff", ".met",     ".blank",  ".blind", ".opened",
+                                 ".free", ".apart",  ".goodbye", ".oldkey", ".copied"};
+static_assert(kExtensions.size() == static_cast<std::size_t>(NoteKind::kSpare));
+static_assert(kExtensions.size() <= 23 || kFormat > 5, "a marker that a release lacks needs a new format");
 
 Path path_of(const Path& folder, const Note& note) { return folder / name_of(note); }
 
 std::optional<Note> parse_name(const Path& file) {
   const auto found = std::ranges::find(kExtensions, file.extension().string());
   if (found == kExtensions.end()) return std::nullopt;
-  std::string name = file.stem();
-  std::ranges::replace(name, '-', ' ');
-  Note note{static_cast<NoteKind>(found - kExtensions.begin())};
-  SegmentId second = 0;
-  std::int64_t ms = 0;
-  std::istringstream{name} >> note.number >> second >> ms >> note.event.ordinal >> std::hex >>
-      note.event.random;
-  if ((note.number == 0 && second == 0) || (note.number | ms) >> 48 != 0) return std::nullopt;
-  note.kind == NoteKind::kFloor ? void(note.from = second) : void(note.term = static_cast<Term>(second));
-  note.time = EventTime{ms * 1ms};
+  const std::string name = file.stem();
+  Fields fields{name};
+  Note note{static_cast<NoteKind>(found - kExtensions.begin()), fields.number()};
+  if (fields.has_more() && note.kind == NoteKind::kFloor) {
+    note.from = fields.number();
+  } else if (fields.has_more()) {
+    note.term = static_cast<Term>(fields.number(kLastTerm));
+  }
+  if (fields.has_more()) {
+    note.time = fields.ms();
+    note.event = {fields.u32(), fields.hex()};
+  }
+  if (!fields.ok() || (note.number == 0 && note.term == 0)) return std::nullopt;
   return note;
 }
 

@@ -46,6 +46,7 @@ enum class NoteKind {
   kApart,   // From this millisecond on, a partner was not heard, and may have read input that we lack.
   kGoodbye,  // Only older archives have it, and it proves nothing.
   kOldKey,   // At this millisecond a server that missed a change of the stream key admitted an encoder.
+  kCopied,   // This folder was copied while its server ran, and ended at this millisecond: see hot_copy.h.
   kSpare,    // Only between partners: what a file of spares holds. See origin/failover/host/spare_store.h.
 };
 

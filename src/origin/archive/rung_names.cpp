@@ -6,6 +6,10 @@
 #include <iterator>
 #include <sstream>
 
+#include "base/ladder.h"
+#include "origin/archive/checksum.h"
+#include "origin/archive/fields.h"
+
 namespace mixcast {
 namespace {
 
@@ -17,7 +21,9 @@ Result<> note_rung_names(const Path& folder, EventTime now, const std::vector<st
   if (const auto noted = read_rung_names(folder); noted && (*noted)(EventTime::max()) == names) return {};
   // It begins with the line break, in case a crash has torn the line before.
   std::ofstream file{file_in(folder), std::ios::app};
-  file << fmt::format("\n{} {}", now.time_since_epoch() / 1ms, fmt::join(names, " ")) << std::flush;
+  file << '\n'
+       << line_with_checksum(fmt::format("{} {}", now.time_since_epoch() / 1ms, fmt::join(names, " ")))
+       << std::flush;
   if (!file) return fail_errno("cannot write {}", file_in(folder).string());
   return {};
 }
@@ -28,9 +34,16 @@ Result<RungNames> read_rung_names(const Path& folder) {
   RungNames names;
   std::istringstream text{std::string{bytes->begin(), bytes->end()}};
   for (std::string line; std::getline(text, line);) {
-    std::istringstream words{line};
-    if (std::int64_t ms = 0; words >> ms && ms >> 48 == 0)
-      names.starts.push_back({EventTime{ms * 1ms}, {std::istream_iterator<std::string>{words}, {}}});
+    Fields fields{checked_line(line).value_or("")};
+    const EventTime time = fields.ms();
+    std::istringstream words{std::string{fields.rest()}};
+    const std::vector<std::string> given{std::istream_iterator<std::string>{words}, {}};
+    if (fields.ok() && std::ranges::all_of(given, is_rung_name)) {
+      names.starts.emplace_back(time, given);
+    } else if (!line.empty()) {
+      // That start may have come at any time after the one before it.
+      (names.starts.empty() ? names.starts.emplace_back() : names.starts.back()).second.clear();
+    }
   }
   return names;
 }

@@ -8,7 +8,8 @@
 namespace mixcast {
 
 // The names of a ladder's rungs are flags of the origin, and not in the stream. So the archive's file
-// `rung-names` has a line for each start that changed them: the time in ms, and the names.
+// `rung-names` has a line for each start that changed them: the time in ms, and the names. Around a line that
+// is damaged, the rungs have none.
 struct RungNames {
   std::vector<std::pair<EventTime, std::vector<std::string>>> starts;
 

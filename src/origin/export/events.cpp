@@ -55,7 +55,8 @@ class Lister {
   [[nodiscard]] bool is_tail(EventTime born, const Clip* next) const {
     if (events_.empty()) return false;
     const Event& event = events_.back();
-    const bool is_before_end = event.api_id != 0 && (event.ended() || next == nullptr);
+    const bool is_before_end =
+        outlasts_breaks(with_number(event.id, event.api_id)) && (event.ended() || next == nullptr);
     if (born - event.last_born > kLongestBreak && !is_before_end) return false;
     if (catalog_.ended_between(event.began(), born)) return false;
     if (!event.published()) return true;

@@ -18,7 +18,7 @@ struct Place {
 };
 
 // One folder holds the rehearsal, the final and next week's too. An event runs to where the organizer ended
-// it or, without an id of the API, to a long break. Kept input counts as if it had been published.
+// it or, with an id of an earlier format, to a long break. Kept input counts as if it had been published.
 struct Event {
   struct Keyframe {
     Place at;

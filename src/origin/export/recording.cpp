@@ -5,6 +5,7 @@
 #include "media/skew.h"
 #include "origin/archive/old_formats.h"
 #include "origin/archive/retention.h"
+#include "origin/export/hot_copy_words.h"
 #include "origin/export/ledger_words.h"
 #include "origin/export/recording_name.h"
 #include "origin/export/spare_losses.h"
@@ -313,6 +314,7 @@ Result<> Recording::judge(const Excerpt& excerpt, const EditList& list, const Cl
   if (!clips_.empty() && !excerpt.event.empty())
     holes_.merge(name_missed_end(folder_, clips_.front().segment, catalog));
   holes_.merge(name_old_keys(folder_, playlist_, catalog));
+  holes_.merge(name_hot_copies(folder_, playlist_, catalog));
   holes_.merge(name_repeats(list, playlist_, catalog));
   holes_.merge(name_losses(spare_losses_, list, range, catalog));
   return range.opening ? judge_opening(doubts, *range.opening, list, catalog) : Result<>{};

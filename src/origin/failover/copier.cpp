@@ -12,14 +12,15 @@ constexpr Duration kSlowDisk = 1s;
 
 }  // namespace
 
-Copier::Copier(const std::vector<Address>& partners, Progress stored, Notes notes, Term stored_term)
-    : shelf_(stored, std::move(notes), stored_term) {
+Copier::Copier(const std::vector<Address>& partners, Progress stored, Notes notes, Term stored_term,
+               Stream stream)
+    : stream_(stream), shelf_(stored, std::move(notes), stored_term) {
   for (const Address& partner : partners) sources_.push_back({partner});
 }
 
 void Copier::handle(Instant now, const LinkMessage& message) {
-  auto decoded = decode_copy_message(message.bytes);
-  if (!decoded) return close(now, message.link, "it runs another version");
+  auto decoded = decode_copy_message(message.bytes, stream_);
+  if (!decoded) return close(now, message.link, "it runs another version, or has sent a number out of range");
   if (Source* source = source_on(message.link)) return borrow(now, *source, std::move(*decoded));
   const Numbers* theirs = std::get_if<Numbers>(&*decoded);
   if (theirs != nullptr && !is_dialed(message.link))
@@ -168,7 +169,10 @@ void Copier::borrow(Instant now, Source& source, CopyMessage message) {
     source.notes = std::move(*notes);
     return;
   }
-  if (const auto* dealt = std::get_if<Dealt>(&message)) return dealt_.push_back(*dealt);
+  if (const auto* dealt = std::get_if<Dealt>(&message)) {
+    last_dealt_ = std::max(last_dealt_, dealt->id);
+    return dealt_.push_back(*dealt);
+  }
   Copy& copy = std::get<Copy>(message);
   source.offered.add(copy.segment.id);  // It may come before its offer, and then fail to be stored.
   take(now, std::move(copy));

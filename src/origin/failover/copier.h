@@ -11,7 +11,8 @@ namespace mixcast::standby {
 // with an old or empty disk needs no procedure of its own.
 class Copier {
  public:
-  Copier(const std::vector<Address>& partners, Progress stored, Notes notes = {}, Term stored_term = 0);
+  Copier(const std::vector<Address>& partners, Progress stored, Notes notes = {}, Term stored_term = 0,
+         Stream stream = Stream::kSegments);
 
   void handle(Instant now, const LinkMessage& message);
   void handle(Instant now, const HangUp& hang_up);
@@ -41,6 +42,8 @@ class Copier {
   void take(Instant now, Copy copy);
   // For partners that still serve viewers. See Origin::follow().
   void tell(const Dealt& dealt);
+  // The highest segment that a partner has said to be pushed, or 0.
+  [[nodiscard]] SegmentId last_dealt() const { return last_dealt_; }
   [[nodiscard]] std::vector<Dealt> take_dealt() { return std::exchange(dealt_, {}); }
   [[nodiscard]] std::optional<Output> poll(Instant now, std::optional<Rate> rate);
   // The last of the stock, and then copies as they come, before they are on disk.
@@ -90,12 +93,14 @@ class Copier {
   [[nodiscard]] std::optional<Note> missing_floor() const;
   void close(Instant now, LinkId link, std::string why);
 
+  Stream stream_;
   Shelf shelf_;
   std::vector<Source> sources_;
   std::map<LinkId, Lender> lenders_;
   std::uint64_t dialed_ = 0;
   std::deque<Output> outbox_;
   std::vector<Dealt> dealt_;
+  SegmentId last_dealt_ = 0;
   std::vector<Segment> arrivals_;
   std::set<Note> unstored_ends_;
   std::set<Note> unstored_;  // About terms.

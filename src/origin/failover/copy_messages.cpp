@@ -1,12 +1,13 @@
 #include "origin/failover/copy_messages.h"
 
 #include "media/chunker.h"
+#include "origin/archive/archive_chunk.h"
 
 namespace mixcast::standby {
 namespace {
 
-// 1, 2 and 4 had fewer fields.
-enum Kind : std::uint8_t { kNumbers, kNotes = 3, kSegment = 5, kPushed, kPiece = 16 };
+// 1 to 6 had fewer fields, or named the files of spares in another way.
+enum Kind : std::uint8_t { kNumbers, kNotes = 7, kSegment, kPushed, kPiece = 16 };
 enum Flag : std::uint8_t {
   kKeyframe = 1,
   kDealt = 2,
@@ -23,54 +24,63 @@ constexpr std::size_t kNoteBytes = 39;
 bool is_shared(const Note& note) {
   using enum NoteKind;
   return note.kind == kEnd || note.kind == kBreak || note.kind == kFloor ||
-         (note.kind >= kOpen && note.kind <= kSpare);
+         (note.kind >= kOpen && note.kind <= kSpare && note.kind != kCopied);
 }
 
 // A spare's numbers are wider than a segment's.
-SegmentId read_number(Reader& in) {
-  const std::uint64_t number = in.u64();
-  if (number >> 62 != 0) in.reject();
-  return in.ok() ? static_cast<SegmentId>(number) : 0;
+SegmentId read_number(Reader& in, Stream stream) {
+  return read_below(in, stream == Stream::kSpares ? 2 * kFirstSpare : kNumberLimit);
 }
 
-Numbers read_numbers(Reader& in) {
+// Whether both are cuts of one writer, in a file that we can read.
+bool is_spare_file(SegmentId first, SegmentId last, EventId name) {
+  return kFirstSpare <= first && first % kCutsPerWriter != 0 && first <= last &&
+         first / kCutsPerWriter == last / kCutsPerWriter && SpareName::of(name).format <= kFormat;
+}
+
+bool is_in_range(const Note& note, Stream stream) {
+  if (note.kind == NoteKind::kFloor) return note.from <= note.number;
+  if (note.kind != NoteKind::kSpare) return stream == Stream::kSegments && note.from == 0;
+  return is_spare_file(note.from, note.number, note.event) &&
+         SpareName::of(note.event).span <= note.time.time_since_epoch();
+}
+
+bool is_in_range(const Segment& segment, Stream stream) {
+  if (stream == Stream::kSegments) return segment.run.term < kLastTerm;
+  const SegmentId writer = segment.id - segment.id % kCutsPerWriter;
+  return is_spare_file(writer + segment.run.first, segment.id, segment.run.event);
+}
+
+Numbers read_numbers(Reader& in, Stream stream) {
   Numbers numbers;
   while (in.remaining() > 0) {
-    const SegmentId first = read_number(in);
-    numbers.add(from_to(first, read_number(in)));
+    const SegmentId first = read_number(in, stream);
+    numbers.add(from_to(first, read_number(in, stream)));
   }
   return numbers;
 }
 
-Notes read_shared_notes(Reader& in) {
+Notes read_shared_notes(Reader& in, Stream stream) {
   Notes notes;
   while (in.remaining() > 0) {
-    const Note note{NoteKind{in.u8()}, read_number(in),           in.u32(),
-                    read_number(in),   EventTime{in.u48() * 1ms}, {in.u32(), in.u64()}};
-    if (!is_shared(note) || note.term >= kLastTerm ||
-        (note.from != 0 && note.kind != NoteKind::kFloor && note.kind != NoteKind::kSpare))
-      in.reject();
+    const Note note{NoteKind{in.u8()},       read_number(in, stream),   in.u32(),
+                    read_number(in, stream), EventTime{in.u48() * 1ms}, {in.u32(), in.u64()}};
+    if (!is_shared(note) || note.term >= kLastTerm || !is_in_range(note, stream)) in.reject();
     if (!in.ok()) break;
     notes.add(note);
   }
   return notes;
 }
 
-EventTime read_time(Reader& in) {
-  const std::uint64_t us = in.u64();
-  if (us >> 56 != 0) in.reject();
-  return EventTime{Duration{static_cast<std::int64_t>(us)}};
-}
-
-Copy read_copy(Reader& in) {
-  Segment segment{.id = read_number(in)};
+Copy read_copy(Reader& in, Stream stream) {
+  Segment segment{.id = read_number(in, stream)};
   segment.previous = in.u48();
   segment.born = read_time(in);
   segment.joint = Joint{in.u8()};
   segment.known = {in.u48(), read_time(in)};
-  segment.source = {TakeId{in.u64()}, static_cast<std::int64_t>(in.u64())};
-  if (segment.source.offset >> 62 != 0) in.reject();
+  segment.source = {TakeId{in.u64()}, read_below(in, kOffsetLimit)};
   segment.run = {in.u48(), in.u32(), {in.u32(), in.u64()}};
+  if (segment.joint > Joint::kFollowsEnd || !is_in_range(segment, stream)) in.reject();
   const int flags = in.u8();
   const Dealing dealing{.first_lane = in.u8(),
                         .stream_rate = Rate{in.u32()},
@@ -109,10 +119,10 @@ Bytes encode(const Copy& copy) {
   out.u8(kSegment);
   out.u64(segment.id);
   out.u48(segment.previous);
-  out.u64(segment.born.time_since_epoch().count());
+  write_time(out, segment.born);
   out.u8(static_cast<std::uint8_t>(segment.joint));
   out.u48(segment.known.number);
-  out.u64(segment.known.born.time_since_epoch().count());
+  write_time(out, segment.known.born);
   out.u64(static_cast<std::uint64_t>(segment.source.take));
   out.u64(segment.source.offset);
   out.u48(segment.run.first);
@@ -169,21 +179,21 @@ Bytes encode(const Dealt& dealt) {
 
 bool is_copy(ByteView message) { return !message.empty() && message[0] == kSegment; }
 
-std::optional<CopyMessage> decode_copy_message(ByteView bytes) {
+std::optional<CopyMessage> decode_copy_message(ByteView bytes, Stream stream) {
   Reader in{bytes};
   CopyMessage message;
   switch (in.u8()) {
     case kNumbers:
-      message = read_numbers(in);
+      message = read_numbers(in, stream);
       break;
     case kSegment:
-      message = read_copy(in);
+      message = read_copy(in, stream);
       break;
     case kNotes:
-      message = read_shared_notes(in);
+      message = read_shared_notes(in, stream);
       break;
     case kPushed: {
-      const Segment segment = read_copy(in).segment;
+      const Segment segment = read_copy(in, Stream::kSegments).segment;
       Dealt dealt{segment.id, segment.dealing.value_or(Dealing{})};
       if (Reader mark{segment.media}; mark.remaining() == kChunkMarkBytes)
         dealt.dealing.chunk = read_chunk_mark(mark);

@@ -3,6 +3,7 @@
 #include <variant>
 
 #include "base/segment.h"
+#include "origin/archive/fields.h"
 #include "origin/archive/notes.h"
 
 namespace mixcast::standby {
@@ -12,7 +13,27 @@ using mixcast::Numbers;
 
 // Spares are copied like segments, under numbers of their own: each writer has a range above this one.
 inline constexpr SegmentId kFirstSpare = SegmentId{1} << 61;
-inline constexpr SegmentId kCutsPerWriter = SegmentId{1} << 36;
+
+// What a link carries.
+enum class Stream { kSegments, kSpares };
+
+// A spare's file has its format and salt where a segment has its event. See host/spare_store.h.
+struct SpareName {
+  static constexpr std::uint32_t kFormats = 8;
+  static constexpr Duration kLongestSpan = 120h;
+
+  int format = 0;
+  std::uint64_t salt = 0;
+  Duration span{};  // From its first birth to its last, in a note.
+
+  [[nodiscard]] static SpareName of(EventId id) {
+    return {static_cast<int>(id.ordinal % kFormats) + 1, id.random, id.ordinal / kFormats * 1ms};
+  }
+  [[nodiscard]] EventId id() const {
+    const auto ms = static_cast<std::uint32_t>(std::clamp<Duration>(span, 0s, kLongestSpan) / 1ms);
+    return {kFormats * ms + format - 1, salt};
+  }
+};
 
 struct Copy {
   Segment segment;
@@ -36,7 +57,8 @@ inline constexpr std::size_t kLongestCopyMessage = 1 << 20;
 [[nodiscard]] Bytes encode(const Notes& notes);
 [[nodiscard]] Bytes encode(const Dealt& dealt);
 [[nodiscard]] bool is_copy(ByteView message);
-// Nothing if it is malformed.
-[[nodiscard]] std::optional<CopyMessage> decode_copy_message(ByteView bytes);
+// Nothing if it is malformed, or has a number or a time that the archive could not hold.
+[[nodiscard]] std::optional<CopyMessage> decode_copy_message(ByteView bytes,
+                                                             Stream stream = Stream::kSegments);
 
 }  // namespace mixcast::standby

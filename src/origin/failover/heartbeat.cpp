@@ -93,7 +93,9 @@ State read_state(Reader& in) {
   state.head = {in.u32(), in.u32(), EventTime{in.u48() * 1ms}};
   state.rests = (more_flags & 32) != 0;
   if (state.role > Role::kEnded || state.flaw > Flaw::kOtherTickets ||
-      std::max(state.highest_term, state.accepts) >= kLastTerm || state.servers == 0)
+      std::max({state.term, state.heir, state.highest_term, state.receipt.term, state.acting_term,
+                state.accepts, state.numbered_in}) >= kLastTerm ||
+      state.servers == 0)
     in.reject();
   return state;
 }

@@ -125,7 +125,7 @@ struct Heartbeat {
 
 // Of all that partners say to each other, copies included. In every version a heartbeat begins with its type
 // and this, and ends with its tag.
-constexpr std::uint8_t kPartnerVersion = 8;
+constexpr std::uint8_t kPartnerVersion = 9;
 constexpr std::uint8_t kHeartbeatType = 0xf0;
 constexpr bool is_heartbeat(ByteView datagram) { return !datagram.empty() && datagram[0] == kHeartbeatType; }
 

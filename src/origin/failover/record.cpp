@@ -2,6 +2,8 @@
 
 #include <charconv>
 
+#include "origin/archive/fields.h"
+
 namespace mixcast::standby {
 namespace {
 
@@ -57,7 +59,8 @@ Result<Record> parse_record(std::string_view text) {
       (text.empty() ||
        (take_field(text, " event ", event.ordinal) && take_field(text, " id ", event.random, 16))) &&
       (text.empty() || take_field(text, " number ", served));
-  if (!valid || term >= kLastTerm || (number | born_ms | alone_from | ended_at | end_ms) >> 48 != 0)
+  if (!valid || std::max(term, first_term) >= kLastTerm ||
+      std::max({number, born_ms, alone_from, ended_at, end_ms}) >= kNumberLimit)
     return fail("the event's key in etcd holds something else; delete it");
   return Record{term,
                 MemberId{holder},

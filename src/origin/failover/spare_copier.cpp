@@ -27,7 +27,8 @@ std::optional<Phase> phase_in(ByteView message) {
 
 }  // namespace
 
-SpareCopier::SpareCopier(const std::vector<Address>& partners) : copier_(partners, {}) {}
+SpareCopier::SpareCopier(const std::vector<Address>& partners)
+    : copier_(partners, {}, {}, 0, Stream::kSpares) {}
 
 bool SpareCopier::takes(Instant now, const Input& input) {
   if (const auto* hang_up = std::get_if<HangUp>(&input)) {
@@ -44,7 +45,7 @@ bool SpareCopier::takes(Instant now, const Input& input) {
   std::erase_if(links_, [&](const auto& each) { return each.second.heard < now - kPatience; });
   links_.try_emplace(message->link, Link{now}).first->second.heard = now;
   const LinkMessage inner{flip(message->link), {message->bytes.begin() + 1, message->bytes.end()}};
-  const auto decoded = decode_copy_message(inner.bytes).value_or(Notes{});
+  const auto decoded = decode_copy_message(inner.bytes, Stream::kSpares).value_or(Notes{});
   if (const auto* numbers = std::get_if<Numbers>(&decoded))
     note_holdings(now, message->link, *phase, *numbers);
   if (is_copy(inner.bytes)) last_copy_ = now;

@@ -6,8 +6,9 @@
 #include <map>
 #include <sstream>
 
+#include "origin/archive/checksum.h"
 #include "origin/archive/disk.h"
-
+#include "origin/archive/fields.h"
 #include "origin/archive/kept/input_log.h"
 
 namespace mixcast {
@@ -22,6 +23,7 @@ std::string writer_of(const Path& file) {
 constexpr std::size_t kHeldBytes = 2 * (6 + 6 + 8);
 constexpr std::uint64_t kUnreadTag = 0x1057'1057'10;  // The high bits of a salt.
 constexpr int kUntaggedBits = 24;
+constexpr SegmentId kFirstDated = 2;
 constexpr const char* kUnreadWords =
     "a part may be lost, since a server could not take it in: its log says why, in a line with 'lost'";
 
@@ -54,29 +56,41 @@ void drop_needless(std::vector<KeptLoss>& losses, const Path& data) {
   });
 }
 
-// All is there twice, so that damage shows.
+// Before format 5 a mark had no checksum, and all of it was there twice. An erased one is so too, but its
+// numbers do not fit its name.
 std::optional<Held> read_mark(const Path& mark) {
-  const Bytes text = read_file(mark, 2 * kHeldBytes).value_or(Bytes{});
+  const Bytes text = read_file(mark, SIZE_MAX).value_or(Bytes{});
   const ByteView bytes = text;
-  if (bytes.size() != 2 * kHeldBytes || !std::ranges::equal(bytes.first(kHeldBytes), bytes.last(kHeldBytes)))
-    return std::nullopt;
+  const bool is_twice =
+      bytes.size() == 2 * kHeldBytes && std::ranges::equal(bytes.first(kHeldBytes), bytes.last(kHeldBytes));
+  if (!is_twice && !checked(mark.stem().string(), bytes, kHeldBytes)) return std::nullopt;
   Reader in{bytes};
-  Held held;
-  for (Held::Edge* edge : {&held.first, &held.last})
-    *edge = {in.u48(), in.u48(), EventTime{Duration{static_cast<std::int64_t>(in.u64())}}};
-  return held;
+  const Held held{{in.u48(), in.u48(), read_time(in)}, {in.u48(), in.u48(), read_time(in)}};
+  const bool fits = std::max<SegmentId>(first_in_chunk(mark), 1) <= held.first.id &&
+                    held.first.id <= held.last.id && held.last.id < kCutsPerWriter;
+  return in.ok() && fits ? std::optional{held} : std::nullopt;
 }
 
 void write_mark(const Path& mark, const Held& held) {
-  Bytes bytes(2 * kHeldBytes);
+  Bytes bytes(kHeldBytes);
   Writer out{bytes};
-  for (const Held::Edge& edge : {held.first, held.last, held.first, held.last}) {
+  for (const Held::Edge& edge : {held.first, held.last}) {
     out.u48(edge.id);
     out.u48(edge.previous);
-    out.u64(edge.born.time_since_epoch().count());
+    write_time(out, edge.born);
   }
+  const Fd file{::open(mark.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644)};
+  std::ignore = Disk{}.write(file, 0, with_checksum(mark.stem().string(), bytes));
+}
 
-  std::ignore = Disk{}.write(Fd{::open(mark.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644)}, 0, bytes);
+// Before format 5 the name of unread input had the number 1, and no date.
+std::optional<Held> held_by_name(const Path& file) {
+  const SegmentId id = first_in_chunk(file);
+  if (!is_unread_input(file) || id < kFirstDated || id >= kNumberLimit >> kUntaggedBits) return std::nullopt;
+  const auto salt = static_cast<SegmentId>(parse_chunk_name(file).value_or(ChunkName{}).salt);
+  const Held::Edge edge{id, 0,
+                        EventTime{((id - kFirstDated) << kUntaggedBits | salt % (1 << kUntaggedBits)) * 1ms}};
+  return Held{edge, edge};
 }
 
 std::optional<KeptLoss> loss_in(const Path& file, std::optional<Held> held, const Result<Chunk>& chunk) {
@@ -164,8 +178,14 @@ std::vector<std::vector<Path>> by_writer(const std::set<Path>& files) {
   return writers;
 }
 
+bool is_numbered_well(const Path& file) {
+  const SegmentId first = first_in_chunk(file);
+  return 0 < first && first < kCutsPerWriter;
+}
+
 SegmentId highest_kept(const Path& data) {
-  const std::set<Path> files = list_owed(data).value_or(std::set<Path>{});
+  std::set<Path> files = list_owed(data).value_or(std::set<Path>{});
+  std::erase_if(files, [](const Path& file) { return !is_numbered_well(file) || is_unread_input(file); });
   if (files.empty()) return 0;
   return std::max(first_in_chunk(*files.rbegin()), read_held(*files.rbegin()).value_or(Held{}).last.id);
 }
@@ -173,6 +193,7 @@ SegmentId highest_kept(const Path& data) {
 std::optional<Held> read_held(const Path& file) {
   const auto held = read_mark(marks_of(file)[0]);
   const auto twin = read_mark(marks_of(file)[1]);
+  if (!held && !twin) return held_by_name(file);
   return !held || (twin && twin->last.id > held->last.id) ? twin : held;
 }
 
@@ -327,10 +348,14 @@ Result<std::vector<Path>> list_kept(const Path& data) {
   return list_chunks(kept_in(data));
 }
 
+// The name has the birth in milliseconds, so that the mark needs no room: the low bits are in the salt, and
+// the others in the number.
 KeptLoss unread_input(const Path& data, EventTime after, SegmentId previous) {
-  const Salt salt{kUnreadTag << kUntaggedBits | Reader{fresh_seed()}.u64() >> (64 - kUntaggedBits)};
+  const std::uint64_t ms = std::max(after, EventTime{}).time_since_epoch() / 1ms;
+  const Salt salt{kUnreadTag << kUntaggedBits | ms % (1 << kUntaggedBits)};
+  const SegmentId id = static_cast<SegmentId>(ms >> kUntaggedBits) + kFirstDated;
   // A backlog may lie between the last stored segment and the loss, so only the birth tells where it ends.
-  return {chunk_path(kept_in(data), 1, salt), {{1, previous, after}, {1, 0, after}}, kUnreadWords};
+  return {chunk_path(kept_in(data), id, salt), {{id, previous, after}, {id, 0, after}}, kUnreadWords};
 }
 
 bool is_unread_input(const Path& file) {
@@ -341,6 +366,7 @@ bool is_unread_input(const Path& file) {
 void note_unread(const KeptLoss& loss) {
   ::mkdir(loss.file.parent_path().c_str(), 0755);
   note_held(loss.file, loss.held);
+  std::ignore = Disk{}.sync_entry(marks_of(loss.file)[1]);  // A full disk may refuse the folder.
   seal_kept(loss.file);
 }
 
@@ -350,7 +376,7 @@ Result<std::vector<KeptLoss>> read_kept(const Path& data, const KeptVisitor& vis
   if (!files) return fail("{}", files.error());
   std::vector<KeptLoss> losses;
   for (const std::vector<Path>& writer : by_writer(*files)) {
-    for (SegmentId next = 0; const Path& file : writer) {
+    for (std::optional<SegmentId> next; const Path& file : writer) {
       if (stop.stop_requested()) return fail("the read was stopped");
       const std::optional<Held> held = read_held(file);
       if (held && !touches(*held, scope) &&

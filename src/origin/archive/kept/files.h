@@ -30,6 +30,8 @@ inline Path needless_in(const Path& data) { return kept_in(data) / "needless"; }
 [[nodiscard]] std::size_t size_of(const Path& file);
 // The files of each process, in their order.
 [[nodiscard]] std::vector<std::vector<Path>> by_writer(const std::set<Path>& files);
+// After a damaged mark, format 4 could number its files out of range. Only an export reads those.
+[[nodiscard]] bool is_numbered_well(const Path& file);
 // The number of the last cut in the file that begins highest, or 0.
 [[nodiscard]] SegmentId highest_kept(const Path& data);
 // Oldest first for each process. Nothing if there is no such folder.

@@ -16,25 +16,22 @@ SegmentId range_of(const Path& file) {
 }
 
 Path file_of(const Path& data, SegmentId first, EventId name) {
-  return chunk_path(kept_in(data), first % kCutsPerWriter, Salt{name.random},
-                    static_cast<int>(name.ordinal % 4) + 1);
+  return chunk_path(kept_in(data), first % kCutsPerWriter, Salt{name.random}, SpareName::of(name).format);
 }
 
 EventId name_of(const Path& file, Duration span = {}) {
   const ChunkName name = parse_chunk_name(file).value_or(ChunkName{});
-  const auto ms = static_cast<std::uint32_t>(std::clamp<Duration>(span, 0s, 240h) / 1ms);
-  return {4 * ms + name.format - 1, static_cast<std::uint64_t>(name.salt)};
+  return SpareName{name.format, static_cast<std::uint64_t>(name.salt), span}.id();
 }
 
 Note mark_of(const Path& file, const Held& held) {
-  // The mark of a loss whose extent is unknown reaches from the earliest time to the latest.
-  const Duration span = std::max(held.last.born, EventTime{}) - std::max(held.first.born, EventTime{});
+  const EventTime last_born = std::max(held.last.born, EventTime{});
   return {NoteKind::kSpare,
           range_of(file) + held.last.id,
           is_sealed(file) ? 1U : 0U,
           range_of(file) + first_in_chunk(file),
-          floor<std::chrono::milliseconds>(held.last.born),
-          name_of(file, span)};
+          floor<std::chrono::milliseconds>(last_born),
+          name_of(file, last_born - std::max(held.first.born, EventTime{}))};
 }
 
 void label(Segment& cut, const Path& file, std::size_t offset) {
@@ -56,6 +53,7 @@ Result<std::vector<Input>> SpareStore::take_stock() {
   std::vector<Input> news;
   Stock stock;
   for (const Path& file : *files) {
+    if (!is_numbered_well(file)) continue;
     const std::optional<Held> stored = cuts_in(file);
     const std::optional<Held> held = read_held(file);
     if (const auto last = last_cut_in(file)) {
@@ -102,7 +100,7 @@ std::vector<Input> SpareStore::carry_out(const Note& note) {
   const Path file = file_of(data_, note.from, note.event);
   if (was_let_go(file)) return {floor_over(note.from, note.number), WasNoted{note}};
   ::mkdir(kept_in(data_).c_str(), 0755);
-  const Held told{{.id = note.from % kCutsPerWriter, .born = note.time - note.event.ordinal / 4 * 1ms},
+  const Held told{{.id = note.from % kCutsPerWriter, .born = note.time - SpareName::of(note.event).span},
                   {.id = note.number % kCutsPerWriter, .born = note.time}};
   note_owed(file, told);
   if (note.term != 0) seal_kept(file);

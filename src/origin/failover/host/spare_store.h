@@ -14,8 +14,8 @@ namespace mixcast::standby {
 // same file, and that also repairs a rotten record.
 //
 // A kSpare note is a file's mark: `from` and `number` are its first and last cut, `time` is the last birth,
-// and `term` is 1 once it is sealed. Its event has four times the milliseconds between the two births plus
-// the format less 1, and the salt. It comes before the cuts, so that a copy which breaks off shows as a loss.
+// and `term` is 1 once it is sealed. Its event is a SpareName.
+// It comes before the cuts, so that a copy which breaks off shows as a loss.
 class SpareStore {
  public:
   SpareStore(Path data, Disk& disk) : data_(std::move(data)), disk_(disk) {}
