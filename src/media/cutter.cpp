@@ -70,6 +70,11 @@ void Cutter::go_on_after(ByteView packets) {
   cuts_.clear();
 }
 
+std::vector<Cut> Cutter::take_early_sound() {
+  if (!saw_keyframe_) lead_in_.end({});
+  return lead_in_.take_early_sound();
+}
+
 std::optional<Cut> Cutter::poll_cut() {
   if (cuts_.empty()) return std::nullopt;
   Cut next = std::move(cuts_.front());

@@ -40,8 +40,8 @@ class Cutter {
   [[nodiscard]] const ProgramTables& program() const { return reader_.tables(); }
   [[nodiscard]] bool saw_keyframe() const { return saw_keyframe_; }
   [[nodiscard]] bool saw_video() const { return saw_video_; }
-  // Both are for when it has seen a keyframe.
-  [[nodiscard]] std::vector<Cut> take_early_sound() { return lead_in_.take_early_sound(); }
+  // Once it has seen a keyframe, or will get no more packets.
+  [[nodiscard]] std::vector<Cut> take_early_sound();
   [[nodiscard]] const LeadIn::Loss& left_out() const { return lead_in_.loss(); }
   // How many pictures of later encoders it has left out since the last call.
   [[nodiscard]] int take_undecodable() { return std::exchange(undecodable_pictures_, 0); }

@@ -8,8 +8,6 @@
 namespace mixcast {
 namespace {
 
-// An input may have no picture for hours. Its event does not begin earlier than this before the first.
-constexpr Duration kLongestHeadStart = 1min;
 constexpr std::size_t kMostCuts = 1024;
 
 // The others are tables or stuffing.

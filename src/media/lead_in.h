@@ -10,6 +10,8 @@ namespace mixcast {
 class LeadIn {
  public:
   static constexpr Duration kPriming = 50ms;  // The silence with which an encoder of AAC begins.
+  // An input may have no picture for hours. Its event does not begin earlier than this before the first.
+  static constexpr Duration kLongestHeadStart = 1min;
 
   struct Loss {
     Duration sound{};
@@ -21,7 +23,7 @@ class LeadIn {
   void allow_editing() { may_edit_ = true; }
   [[nodiscard]] static bool is_marked(ByteView cut);
   void add(Instant born, ByteView packets);
-  // At the keyframe, with the tables that lead it.
+  // At the keyframe, with the tables that lead it, or when none will come.
   void end(ByteView tables);
   // The first cut is marked as a place to begin, and they no longer count as a loss.
   [[nodiscard]] std::vector<Cut> take_early_sound();

@@ -4,20 +4,13 @@
 #include <vector>
 
 #include "base/segment.h"
-#include "media/ts_packet.h"
+#include "media/log_place.h"
 
-// mixcast-ingest logs its packets and its marks (connection.h) before they wait for anything. After a crash,
-// this finds where that log goes beyond what the origin had got. The origin's stream may have more (rungs,
-// and their tables), less (marks, and video before a keyframe), or shifted timestamps.
+// What the log of the input (log_place.h) adds to the origin's stream.
 namespace mixcast {
 
-// The end of the origin's stream, with its tables and at least one picture, or nothing.
-struct StreamEnd {
-  ByteView packets;
-  Instant reached = kLongAgo;  // It has nothing of an encoder that connected later.
-};
-
-// The packets and marks that follow that end. Nothing if the log has not got so far.
+// The packets and marks that follow that end. Nothing if the log has not got so far. One that begins
+// beyond it is all new, behind the mark of a loss.
 [[nodiscard]] Bytes rest_of_log(const StreamEnd& end, ByteView log);
 // Cuts that rest as the origin would have. Births go on from `end.reached`, at the pace of the timestamps.
 [[nodiscard]] std::vector<Cut> cut_rest(const StreamEnd& end, ByteView rest);

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "media/connection.h"
+#include "media/pes_writer.h"
 #include "media/restamp.h"
 #include "tests/support/packets.h"
 
@@ -73,6 +74,30 @@ TEST(LogRest, AClipThatIsSentAgainIsNotTakenForItsFirstTime) {
   const Bytes log = join({mark(kBegan), pictures(0, 20), mark(kBegan, kSecond), pictures(0, 14)});
   EXPECT_EQ(rest_of_log({had, kSecond}, log), Bytes{});
   EXPECT_EQ(rest_of_log({had, kSecond}, join({log, pictures(14, 18)})), pictures(15, 18));
+}
+
+// Its mark is older than the last stored birth, as when the encoder before it had waited for a transcoder.
+TEST(LogRest, AnEncoderThatBeginsLikeTheLastIsNotTakenForIt) {
+  const Bytes second = join({mark(kBegan), pictures(0, 18)});
+  EXPECT_EQ(rest_of_log({pictures(0, 40), kFirst + 1s}, join({pictures(35, 40), second})), second);
+  EXPECT_EQ(rest_of_log({pictures(0, 15), kFirst + 1s}, join({pictures(10, 15), second})), second);
+}
+
+TEST(LogRest, SoundShowsThePlaceWhileThePictureStands) {
+  Bytes all;
+  int counter = 0;
+  for (std::int64_t ticks = 0; ticks < 30 * 1920; ticks += 1920)
+    append_pes(all, kSoundPid, counter, {0xc0, {.stamps = {{ticks, ticks}}}, Bytes(20, 1)});
+  const auto sounds = [&](std::ptrdiff_t from, std::ptrdiff_t to) {
+    return Bytes{all.begin() + from * std::ssize(all) / 30, all.begin() + to * std::ssize(all) / 30};
+  };
+  const Bytes rest = join({sounds(20, 30), pictures(10, 11)});
+  EXPECT_EQ(rest_of_log({join({pictures(0, 1), sounds(0, 20)}), kFirst}, join({sounds(15, 20), rest})), rest);
+}
+
+TEST(LogRest, ALogThatBeginsBeyondTheEndIsKeptBehindTheMarkOfALoss) {
+  EXPECT_EQ(rest_of_log({pictures(0, 15), kFirst}, pictures(20, 30)),
+            join({mark(kInputMissing), mark(kBegan), pictures(20, 30)}));
 }
 
 TEST(LogRest, ItEndsBeforeWhatAPowerCutLeftUnwritten) {
