@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <string>
 
 #include "base/segment.h"
 #include "media/ts_packet.h"
@@ -22,9 +23,10 @@ struct ConnectionMark {
   };
 
   Kind kind = Kind::kBegan;
-  Instant at;            // When it happened, however much later the origin reads it.
-  bool resumes = false;  // The stream may be older: it is stdin, or a UDP sender goes on after a silence.
-  TakeOffset place;      // That of the next cut. The origin sets it.
+  Instant at;             // When it happened, however much later the origin reads it.
+  bool resumes = false;   // The stream may be older: it is stdin, or a UDP sender goes on after a silence.
+  std::string admission;  // If its key has yet to be judged: see origin/archive/admitted.h.
+  TakeOffset place;       // That of the next cut. The origin sets it.
 
   static std::optional<ConnectionMark> parse(const TsPacket& packet);
   [[nodiscard]] Bytes packet() const;

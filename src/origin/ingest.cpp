@@ -23,6 +23,7 @@ constexpr Duration kRefill = 200ms;  // For what waits behind the pipe, on a bus
 constexpr Duration kPause = 200ms;
 constexpr Duration kWaking = 400ms;  // For the writer to find what has come in a pause.
 constexpr Duration kSlowWaking = 1s;
+constexpr Duration kPromptAnswer = 50ms;
 constexpr Duration kLongestHalt = 10s;
 constexpr Duration kLongestWaitForKeyframe = 2s;
 
@@ -32,10 +33,11 @@ constexpr std::string_view kNoKeyframe =
 constexpr std::string_view kGap =
     "the input has a gap, and so has the recording: packets were lost on the way here, or the encoder began "
     "anew";
-constexpr std::string_view kUnread =
-    "lost input that had arrived, but could not be read before the stop or End: the recording lacks it";
+constexpr std::string_view kUnread = "input that had arrived, but could not be read before the stop or End";
+constexpr std::string_view kUnwritten = "input that the disk has refused";
 constexpr std::string_view kLeftInLog =
     "the stop could not wait for a backlog of input. That stays in the data folder, and the recording has it";
+constexpr std::string_view kLeftInFile = "the stop has left the rest of the input unread";
 constexpr std::string_view kOnlySound =
     "the input has sound but no video, so nothing is published. Have the encoder send H.264";
 
@@ -84,10 +86,19 @@ Result<> Ingest::advance(Instant now, bool readable) {
   if (doubted_.size() > guessed_) cutter_.expect_more(now);
   cutter_.handle_wakeup(now);
   collect_cuts();
+  announce_unstored(now);
   warn_of_oddities(now);
   warn_of_forgiven_lag();
   warn_of_losses(now);
   return outcome;
+}
+
+// So that mixcast-ingest keeps its copy.
+void Ingest::announce_unstored(Instant now) {
+  const bool holds_sound = !has_begun_ && cutter_.left_out().sound > LeadIn::kPriming &&
+                           now - flows_since_ < LeadIn::kLongestHeadStart;
+  const bool holds_some = !doubted_.empty() || holds_sound || disk_is_behind_;
+  if (std::exchange(holds_unstored_, holds_some) != holds_some) announce_doubt(fd_, holds_some);
 }
 
 void Ingest::note_awake(Instant now) {
@@ -100,7 +111,15 @@ void Ingest::note_awake(Instant now) {
     awake_by_ += now - before;
 }
 
+void Ingest::ask_writer(Instant until) {
+  if (ended_) return;
+  asked_at_ = std::min(asked_at_, host_now());
+  call_roll(fd_);
+  for (; writer_is_silent(fd_) && host_now() < until; poll(nullptr, 0, 1)) std::ignore = writer_is_paused();
+}
+
 bool Ingest::writer_owes_input() {
+  if (asked_at_ == kNever) ask_writer(host_now() + kPromptAnswer);
   // One that has filled the pipe since then has had the CPU to announce a backlog.
   writer_was_idle_ =
       writer_was_idle_ || ended_ || read_since_end_ > std::size_t{kPipeBytes} || !writer_has_work(fd_);
@@ -108,7 +127,9 @@ bool Ingest::writer_owes_input() {
 }
 
 bool Ingest::writer_hangs() const {
-  return last_read_ < host_now() - kWaking && writer_has_unread_input(fd_) && unread_bytes(fd_) == 0;
+  const Instant before = host_now() - kWaking;
+  return (asked_at_ < before && writer_is_silent(fd_)) ||
+         (last_read_ < before && writer_has_unread_input(fd_) && unread_bytes(fd_) == 0);
 }
 
 bool Ingest::has_backlog() const {
@@ -123,10 +144,18 @@ bool Ingest::is_behind(Instant now) const {
 void Ingest::close(Instant now) {
   // A file loses nothing. And what mixcast-ingest has written a moment ago may be from after the End.
   if (has_backlog() || (!ended_ && writer_hangs()))
-    leave_backlog(lseek(fd_, 0, SEEK_CUR) < 0 &&
-                  unread_bytes(fd_) >= (is_logged_ ? buffer_.size() : kBacklogBytes));
+    leave_backlog(!is_file() &&
+                  (is_logged_ ? unread_bytes(fd_) >= buffer_.size()
+                              : unread_bytes(fd_) >= kBacklogBytes || backlog_is_announced(fd_)));
   finish(now);
 }
+
+void Ingest::close_soon(Instant now) {
+  if (asked_at_ == kNever) ask_writer(host_now() + kPromptAnswer);
+  is_waking(now) || (writer_is_silent(fd_) && !writer_hangs()) ? close_once_read(now) : close(now);
+}
+
+bool Ingest::is_file() const { return lseek(fd_, 0, SEEK_CUR) >= 0; }
 
 void Ingest::catch_up_and_close() { hurry(host_now() + kLongestCatchingUp); }
 
@@ -135,17 +164,25 @@ void Ingest::save_backlog(Instant until) {
   cuts_.clear();
   undated_.clear();
   held_bytes_ = 0;
+  if (ended_) return;
   hurry(std::max(until, host_now() + kLongestCatchingUp));
+  // The event may go on after the next start. A log that stays has that sound, and must not find it stored.
+  if (has_begun_ || read_since_end_ || (is_logged_ && has_left_backlog_)) return;
+  has_begun_ = true;
+  begin();
+}
+
+void Ingest::note_stopping() const { announce_hurry(fd_); }
+
+void Ingest::note_unwritten(Instant born) {
+  if (!is_logged_ && !is_file()) lose(kUnwritten, born);
 }
 
 void Ingest::hurry(Instant until) {
   note_awake(host_now());
-  announce_hurry(fd_, true);
-  read_backlog_and_close(until);
-  announce_hurry(fd_, false);
-}
-
-void Ingest::read_backlog_and_close(Instant until) {
+  note_stopping();
+  ask_writer(until);
+  if (!ended_ && writer_is_silent(fd_)) leave_backlog();
   const bool piled_up = !ended_ && unread_bytes(fd_) >= kBacklogBytes;
   while (!piled_up && writer_owes_input() && host_now() < until) poll(nullptr, 0, 2);
   if (!piled_up && writer_owes_input() && !is_behind(host_now())) leave_backlog();
@@ -181,17 +218,24 @@ bool Ingest::has_patience(Instant now, bool waits_for_room) {
 }
 
 void Ingest::leave_backlog(bool is_certain) {
-  const bool hangs = writer_hangs();
-  const bool stays_in_log = is_logged_ && !read_since_end_ && !hangs;
-  if (!std::exchange(has_left_backlog_, true))
-    warnings_.emplace_back(stays_in_log && !writer_is_paused() ? kLeftInLog : kUnread);
-  if ((is_certain || hangs) && !stays_in_log && !std::exchange(lacks_backlog_, true)) note_loss(kNever);
+  const bool is_first = !std::exchange(has_left_backlog_, true);
+  if (writer_hangs() || (is_certain && (!is_logged_ || read_since_end_))) {
+    if (!std::exchange(lacks_backlog_, true)) lose(kUnread, kNever);
+  } else if (is_first && (is_logged_ || is_file())) {
+    warnings_.emplace_back(is_logged_ ? kLeftInLog : kLeftInFile);
+  }
 }
 
-// After an End, the present would be the next event's.
-void Ingest::note_loss(Instant at) {
+void Ingest::lose(std::string_view what, Instant at) {
+  warnings_.push_back(fmt::format("lost {}: the recording lacks it", what));
+  mark_loss(at);
+}
+
+// After an End, the present would be the next event's. Losses with no cut between them are one.
+void Ingest::mark_loss(Instant at) {
   const Instant without_cut = read_since_end_ ? began_ : host_now();
-  if (on_loss_) on_loss_(std::min(last_born_ != kLongAgo ? last_born_ : without_cut, at));
+  if (std::exchange(last_loss_, next_source_.offset) == next_source_.offset || !on_loss_) return;
+  on_loss_(std::min(last_born_ != kLongAgo ? last_born_ : without_cut, at));
 }
 
 void Ingest::finish(Instant now) {
@@ -307,7 +351,6 @@ void Ingest::take(Instant now, Instant read, const TsPacket& packet) {
   if (continuity_.follows_gap(packet)) gap_ = true;
   const Instant dated = dater_.date(read, packet);
   if (dater_.in_doubt()) {
-    if (doubted_.empty()) announce_doubt(fd_, true);
     std::ranges::copy(packet.bytes(), doubted_.emplace_back(Doubted{read, dated}).bytes.begin());
     return;
   }
@@ -325,7 +368,7 @@ void Ingest::take_mark(Instant now, ConnectionMark mark) {
     dater_.note_connection(mark.at);
     cutter_.begin_stream();
   }
-  if (mark.kind == ConnectionMark::Kind::kInputMissing) note_loss(mark.at);
+  if (mark.kind == ConnectionMark::Kind::kInputMissing) mark_loss(mark.at);
   mark.place = next_source_;
   if (on_mark_) on_mark_(mark);
 }
@@ -341,7 +384,6 @@ void Ingest::guess_doubted(Instant now) {
 void Ingest::release_doubted(Instant now) {
   const bool live = dater_.take_retraction();
   if (doubted_.empty()) return;
-  announce_doubt(fd_, false);
   if (guessed_ > 0) collect_cuts();
   for (Cut& cut : std::exchange(undated_, {})) {
     const auto first = std::ranges::lower_bound(doubted_, cut.born, {}, &Doubted::read);

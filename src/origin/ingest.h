@@ -40,10 +40,18 @@ class Ingest {
   [[nodiscard]] bool is_waking(Instant now) const { return !ended_ && now < awake_by_; }
   // As if the input had ended. A backlog that this leaves unread is warned of.
   void close(Instant now);
+  // The same for an End with a stop just behind it, once the writer has had time to wake and to answer.
+  void close_soon(Instant now);
   // The same, for a stop, once it has read the pipe, and what follows a backlog within half a second.
   void catch_up_and_close();
   // The same when nothing more will be published, so that only `on_cut` gets the cuts, and they need no room.
   void save_backlog(Instant until);
+  // What it reads from now on may never be stored.
+  void note_stopping() const;
+  // Whether the cuts that it has made are long in getting there.
+  void set_disk_is_behind(bool is_behind) { disk_is_behind_ = is_behind; }
+  // The disk has refused them for good, from that birth on.
+  void note_unwritten(Instant born);
   // These two are for an End, from then on. They give up, with a warning, once more has been read than can
   // have been waiting, or if nothing of it comes. Only the second waits for room however long.
   void close_once_read(Instant now);
@@ -73,18 +81,23 @@ class Ingest {
 
   [[nodiscard]] bool reading() const;
   [[nodiscard]] bool writer_is_paused() const { return writer_is_paused_ && writer_is_paused_(); }
+  [[nodiscard]] bool is_file() const;
+  void announce_unstored(Instant now);
+  // An End or a stop that the writer does not confirm is a loss.
+  void ask_writer(Instant until);
   // For an End or a stop: whether the writer has yet to pass on what had arrived by then.
   bool writer_owes_input();
-  // Input waits for it, and yet it has long written nothing.
+  // It has long not answered. Or input waits for it, and yet it has long written nothing.
   [[nodiscard]] bool writer_hangs() const;
   [[nodiscard]] bool has_backlog() const;
   // Whether anything waits to be read, or was still coming at full speed a moment ago.
   [[nodiscard]] bool is_behind(Instant now) const;
   bool has_patience(Instant now, bool waits_for_room);
   void hurry(Instant until);
-  void read_backlog_and_close(Instant until);
   void leave_backlog(bool is_certain = false);
-  void note_loss(Instant at);
+  // The only way to say that input is lost. mixcast-ingest has said it already when its mark comes.
+  void lose(std::string_view what, Instant at);
+  void mark_loss(Instant at);
   void finish(Instant now);
   Result<> read(Instant now);
   void take(Instant now, Instant read, const TsPacket& packet);
@@ -124,6 +137,10 @@ class Ingest {
   bool catching_up_ = false;
   std::optional<std::size_t> read_since_end_;
   Instant last_progress_ = kLongAgo;
+  Instant asked_at_ = kNever;
+  std::optional<std::int64_t> last_loss_;  // Its offset in the take.
+  bool disk_is_behind_ = false;
+  bool holds_unstored_ = false;
   bool writer_was_idle_ = false;  // Since the End or the stop.
   bool has_left_backlog_ = false;
   bool lacks_backlog_ = false;  // For certain.

@@ -22,6 +22,7 @@ constexpr Rate kOneCoreUplink = Rate::kbps(250'000);
 constexpr Duration kMaxWaitToEnd = 5s;      // For the trackers, to tell them that the event is over.
 constexpr Duration kLongestEnding = 700ms;  // SIGTERM allows 2 s.
 constexpr Duration kLongestSaving = 1s;     // The disk then has 0.5 s, until the process is ended.
+constexpr Duration kMostUnstored = 400ms;   // A crash may cost as much.
 constexpr const char* kWhenFull =
     ". Nothing is sent that is not stored. Free some room, or start again with --oldest-gives-way or "
     "--keep-mb";
@@ -61,7 +62,9 @@ class OriginHost {
   Result<> run() {
     ingest_.keep_early_sound(std::bind_front(&KeeperThread::add_early_sound, &keeper_));
     ingest_.keep_losses(std::bind_front(&KeeperThread::add_loss, &keeper_));
-    label_input_log(options_.data, {ingest_.take_id(), !driver_, keeper_.date({}).time_since_epoch()})
+    if (driver_) ingest_.keep_marks(std::bind_front(&OriginHost::note_mark, this));
+    label_input_log(options_.data, {ingest_.take_id(), !driver_, keeper_.date({}).time_since_epoch(),
+                                    keeper_.date(host_now())})
         .or_else(warn);
     if (driver_) store_rank(options_.data, partnership_->member().state()).or_else(warn);
     if (options_.on_started) options_.on_started();
@@ -98,7 +101,11 @@ class OriginHost {
                others);
     if (loop_.stopping()) return dismiss();
     if (others[1].revents != 0) take_stored();
-    if (auto advanced = ingest_.advance(host_now(), others[0].revents != 0); !advanced) outcome_ = advanced;
+    ingest_.set_disk_is_behind(keeper_.is_behind());
+    if (auto advanced = ingest_.advance(host_now(), others[0].revents != 0); !advanced) {
+      // An input that ends by itself is stdin or a file. Any other has been closed for the End.
+      wants_end() ? pass_on(advanced.error()) : void(outcome_ = advanced);
+    }
     const Instant now = host_now();
     if (const auto clock = origin().announcer().read_clock(now)) keeper_.set_clock(now, *clock);
     follow_ledger(now);
@@ -157,9 +164,12 @@ class OriginHost {
     recorder_.hear_witnesses().or_else(warn);
     set_last_words(
         "mixcast: the stop could wait no longer for the disk: the recording may lack the last input\n");
-    ingest_.save_backlog(std::min(stop_seen_, host_now()) + kLongestSaving);
+    const Instant stopped = std::min(stop_seen_, host_now());
+    ingest_.save_backlog(stopped + kLongestSaving);
     while (const auto warning = ingest_.poll_warning()) warn(*warning);
     const Result<> kept = keeper_.finish();
+    if (keeper_.refused_from() < stopped - kMostUnstored) ingest_.note_unwritten(keeper_.refused_from());
+    if (const auto warning = ingest_.poll_warning()) warn(*warning);
     if (kept && !ingest_.has_left_backlog()) unlabel_input_log(options_.data);
     set_last_words(nullptr);
     events_.drain();
@@ -172,11 +182,16 @@ class OriginHost {
     publisher_.preview(host_now(), cut);
   }
 
+  void note_mark(const ConnectionMark& mark) {
+    if (!mark.admission.empty() && options_.on_admitted) options_.on_admitted(mark.admission);
+  }
+
   void take_stored() {
     auto stored = recorder_.archive().take_stored();
     if (!stored) {
       const bool full = stored.error().ends_with(std::generic_category().message(ENOSPC));
       outcome_ = fail("{}{}", stored.error(), full ? kWhenFull : "");
+      ingest_.note_stopping();
       return loop_.stop();
     }
     for (auto& [segment, sha256] : *stored) {
@@ -275,8 +290,7 @@ class OriginHost {
   void wind_down(Instant now) {
     const bool was_open = !ingest_.ended();
     if (was_open || end_wished_ == kNever) end_wished_ = now;
-    if (was_open)
-      stop_at_ == kNever || ingest_.is_waking(now) ? ingest_.close_once_read(now) : ingest_.close(now);
+    if (was_open) stop_at_ == kNever ? ingest_.close_once_read(now) : ingest_.close_soon(now);
   }
 
   void end() {

@@ -48,6 +48,7 @@ struct OriginOptions {
   std::function<void()> end_input;                         // After End, once no backlog waits.
   std::function<standby::ApiProgress()> api_progress;      // For partners.
   std::function<std::vector<Note>()> take_notes;           // Likewise.
+  std::function<void(const std::string&)> on_admitted;     // As a ConnectionMark names it.
   std::function<void(const standby::Status&)> on_standby;  // Just before on_stats.
   std::function<void(Tracker&)> on_own_tracker;            // Just before on_stats.
   std::function<void(const InputWait&)> on_input_wait;     // Just before on_stats.

@@ -258,12 +258,13 @@ TEST_F(WhipReceiver, FirstPacketsThatNeverComeAreALoss) {
   EXPECT_TRUE(receiver.take_loss());
 }
 
-TEST_F(WhipReceiver, ALastPictureThatIsCutShortIsALoss) {
+TEST_F(WhipReceiver, ALastPictureThatIsCutShortIsNamedApartFromALoss) {
   for (int index = 0; index < 5; ++index) send(index);
   advance(10ms);
   EXPECT_FALSE(receiver.take_loss());
   EXPECT_TRUE(receiver.poll_frames(kNever));
-  EXPECT_TRUE(receiver.take_loss());
+  EXPECT_TRUE(receiver.is_in_mid_picture());
+  EXPECT_FALSE(receiver.take_loss());
 }
 
 TEST_F(WhipReceiver, BFramesAreRefusedByName) {

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include <fstream>
+#include <regex>
 
 #include "base/crypto/crypto.h"
 #include "origin/ingest/whip/session.h"
@@ -61,16 +62,43 @@ TEST(WhipSession, AudioThatIsNotConvertedIsMarkedForTheExport) {
   }));
 }
 
-TEST(WhipSession, AnotherConverterDeliversWhatOneThatHangsHasKept) {
-  const FakeFfmpeg hangs_once{
-      R"(sh -c 'mkdir "$0.ran" && exec sleep 30; PATH=${PATH#*:} exec ffmpeg "$@"' "$0" "$@")"};
+Remuxer with_two_seconds_of_silence() {
   Remuxer remuxer = Remuxer::start(true, {}).value();
   for (int index = 0; index < 100; ++index)
-    remuxer.add({.is_video = false, .time = 1s + 20ms * index, .bytes = {0xf8, 0xff, 0xfe}});  // Silence.
+    remuxer.add({.is_video = false, .time = 1s + 20ms * index, .bytes = {0xf8, 0xff, 0xfe}});
+  return remuxer;
+}
+
+void expect_all_audio_though_the_first_converter(std::string_view does) {
+  const FakeFfmpeg fails_once{fmt::format(
+      R"(sh -c 'mkdir "$0.ran" && exec {}; PATH=${{PATH#*:}} exec ffmpeg "$@"' "$0" "$@")", does)};
+  Remuxer remuxer = with_two_seconds_of_silence();
   std::int64_t ticks = 0;
   for (const AccessUnit& frame : read_units(remuxer.finish())) ticks += frame.duration;
   EXPECT_NEAR(static_cast<double>(ticks) / kTsTicksPerSecond, 2, 0.05);
   EXPECT_FALSE(remuxer.is_converting());
+  EXPECT_TRUE(remuxer.unconverted().empty());
+}
+
+TEST(WhipSession, AnotherConverterDeliversWhatOneThatHangsHasKept) {
+  expect_all_audio_though_the_first_converter("sleep 30");
+}
+
+TEST(WhipSession, AndWhatOneThatDiesHasKept) { expect_all_audio_though_the_first_converter("sed d"); }
+
+TEST(WhipSession, AudioThatNoConverterDeliversIsSetAside) {
+  const FakeFfmpeg fake{"sed d"};
+  const testing::Scratch data;
+  std::filesystem::create_directory(data / "ahead");
+  ::testing::internal::CaptureStderr();
+  Stage stage{{.log_folder = data / "ahead"}};
+  const Offer offer{.sections = {{.kind = "video", .payload_type = 96}}};
+  Session{"a publisher", offer, with_two_seconds_of_silence(), stage.claim("a publisher", [] {})}.finish(
+      host_now());
+  const std::string log = ::testing::internal::GetCapturedStderr();
+  std::smatch file;
+  ASSERT_TRUE(std::regex_search(log, file, std::regex{"lost the last audio .* is in (.*)"})) << log;
+  EXPECT_EQ(read_file(file.str(1), SIZE_MAX).value().size(), (2 + 100) * kTsPacketBytes);
 }
 
 TEST(WhipSession, ASlowConverterMayFinish) {
@@ -78,7 +106,7 @@ TEST(WhipSession, ASlowConverterMayFinish) {
 }
 
 TEST(WhipSession, AnEndThatNeverCameIsLogged) {
-  const auto says_so = ::testing::HasSubstr("lost whatever a publisher sent in its last");
+  const auto says_so = ::testing::HasSubstr("a publisher has broken off (no packet came in its last");
   EXPECT_THAT(log_with("sed d", 14s), says_so);
   EXPECT_THAT(log_with("sed d"), ::testing::Not(says_so));
 }

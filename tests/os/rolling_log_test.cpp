@@ -87,5 +87,32 @@ TEST_F(Rolling, AfterAFailedWriteItSaysSoAndHasNoGap) {
   EXPECT_TRUE(std::ranges::equal(end, ByteView{stream}.last(end.size())));
 }
 
+TEST_F(Rolling, ItIsShortUntilTheDiskHasTakenABacklog) {
+  untaken = SIZE_MAX;
+  open();
+  ASSERT_TRUE(adds_until([&] { return !logged().empty(); }));
+  EXPECT_FALSE(RollingLog::is_short(folder));
+  std::filesystem::create_symlink("/dev/full", folder / "1.ts");
+  ASSERT_TRUE(adds_until([&] { return RollingLog::is_short(folder); }));
+  std::filesystem::remove(folder / "1.ts");
+  close();
+  EXPECT_EQ(logged(), stream);
+  EXPECT_FALSE(RollingLog::is_short(folder));
+}
+
+TEST_F(Rolling, WhatItHasOfABacklogStaysWhenItGivesUpOnTheRest) {
+  untaken = SIZE_MAX;
+  open();
+  ASSERT_TRUE(adds_until([&] { return !logged().empty(); }));
+  std::filesystem::create_symlink("/dev/full", folder / "1.ts");
+  ASSERT_TRUE(adds_until([&] { return RollingLog::is_short(folder); }));
+  const std::uintmax_t had = std::filesystem::file_size(folder / "0.ts");
+  for (int twice = 0; twice < 2; ++twice) log->add(Bytes(65 << 20));
+  close();
+  std::filesystem::remove(folder / "1.ts");
+  EXPECT_EQ(logged().size(), had);
+  EXPECT_TRUE(RollingLog::is_short(folder));
+}
+
 }  // namespace
 }  // namespace mixcast

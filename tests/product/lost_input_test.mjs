@@ -1,5 +1,7 @@
 // Input that a server had no room for, or never read, fails its event's End and export, and no other event's.
 import assert from "node:assert/strict";
+import { createSocket } from "node:dgram";
+import { once } from "node:events";
 import { readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { describe } from "node:test";
@@ -62,6 +64,15 @@ async function expectNextIsWhole(day, index) {
   await day.expectExport(index, (await day.ask(index, "POST", "events/2/end")).recording, 2);
 }
 
+// While the file `full` is there, no write to a regular file succeeds.
+const FULL_DISK = `#include <sys/stat.h>
+  static int refuses(int fd) {
+    struct stat file;
+    return fstat(fd, &file) == 0 && S_ISREG(file.st_mode) && access("full", F_OK) == 0 && (errno = ENOSPC);
+  }
+  ssize_t write(int fd, const void* from, size_t size) { return refuses(fd) ? -1 : syscall(SYS_write, fd, from, size); }
+  ssize_t pwrite(int fd, const void* from, size_t size, off_t at) { return refuses(fd) ? -1 : syscall(SYS_pwrite64, fd, from, size, at); }`;
+
 describe("Input without room", { concurrency: true }, () => {
   story("is named once the origin goes on", async (day, show) => {
     show.enter = ["env", show.preload(SMALL_MACHINE)];
@@ -83,6 +94,24 @@ describe("Input without room", { concurrency: true }, () => {
     await expectEndNames(day, show, 0);
   });
 
+  story("is named if the disk is full, and the server exits for that", async (day, show) => {
+    show.enter = ["env", show.preload(FULL_DISK)];
+    await day.startAlone();
+    await day.play(0, 0);
+    const [server] = day.pair.servers;
+    server.child.kill("SIGSTOP");
+    writeFileSync(join(show.folder, "full"), "");
+    await day.play(1, 0);
+    await until("the log says that it is short", () => readdirSync(join(show.folder, "data0/ahead")).some((name) => name.endsWith(".short")));
+    server.child.kill("SIGCONT");
+    assert.equal(await server.exited, 1);
+    rmSync(join(show.folder, "full"));
+    await expectNamed(show, 0);
+    await day.startAlone();
+    await expectEndNames(day, show, 0);
+    await expectNextIsWhole(day, 0);
+  });
+
   story("is named by a partner that did not get it either", async (day, show) => {
     day.pair.startEtcd();
     show.enter = ["env", show.preload(SMALL_MACHINE)];
@@ -93,6 +122,37 @@ describe("Input without room", { concurrency: true }, () => {
     day.pair.servers[acting].child.kill("SIGCONT");
     for (const index of [acting, other]) await expectEndNames(day, show, index);
   });
+});
+
+story("Packets that SRT gives up are named", async (day, show) => {
+  const [host, line] = [day.pair.hosts[0], createSocket("udp4").bind(0, show.newHost()).unref()];
+  await once(line, "listening");
+  let encoder;
+  line.on("message", (bytes, from) => {
+    if (from.port === 8890) return line.send(bytes, encoder.port, encoder.address);
+    encoder = from;
+    const isMessage30 = bytes[0] < 0x80 && bytes.readUInt16BE(6) === 30;
+    if (!isMessage30) line.send(bytes, 8890, host);
+  });
+  await day.startAlone("--input", `srt://${host}:8890`);
+  await show.makeClip("match.ts", 3, 15);
+  const { address, port } = line.address();
+  show.ffmpeg(`-re -stream_loop -1 -i match.ts -c copy -f mpegts srt://${address}:${port}?passphrase=${KEY}`);
+  await day.pair.servers[0].says(/lost 1 packet/);
+  await expectEndNames(day, show, 0);
+  await expectNextIsWhole(day, 0);
+});
+
+story("A server that exits after its event answers an End that has holes", async (day, show) => {
+  await startHanging(day, show);
+  await day.play(0, 0);
+  await sendToHungInput(day, show);
+  await day.pair.servers[0].stop();
+  show.enter = [];
+  await day.startAlone("--exit-at-end");
+  const { status, body } = await day.apis[0].ask("POST", "events/1/end");
+  assert.equal(status, 202);
+  assert.match(String(body.holes), LOST);
 });
 
 describe("Input that a hung mixcast-ingest has not read", { concurrency: true }, () => {

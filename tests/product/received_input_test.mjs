@@ -52,11 +52,11 @@ async function crashWhileTranscoding(show) {
 
 const childOf = ({ child: { pid } }) => Number(readFileSync(`/proc/${pid}/task/${pid}/children`, "utf8"));
 
-async function sendByUdp(show, bytes) {
+async function sendByUdp(show, bytes, pauseMs = 1) {
   const socket = createSocket("udp4");
   for (let at = 0; at < bytes.length; at += 1316) {
     await new Promise((sent) => socket.send(bytes.subarray(at, at + 1316), 9000, show.origin, sent));
-    await sleep(1);
+    await sleep(pauseMs);
   }
   socket.close();
 }
@@ -187,6 +187,26 @@ async function soundBeforeThePicture(show) {
   await assertHasClip(show, "site/r0/live.m3u8");
 }
 
+// The first server gets ten seconds of audio, which is more than its log keeps of what the origin has read.
+const soundBeforeARestart = (signal) => async (show) => {
+  const sources = "-itsoffset 10 -f lavfi -i testsrc2=s=128x72 -f lavfi -i anoisesrc=r=48000:a=0.1";
+  await succeeds(show.ffmpeg(`${sources} -t 12 -fps_mode passthrough -c:v libx264 -g 25 -c:a aac -aac_pns 0 -pes_payload_size 0 clip.ts`));
+  const [clip, input] = [readFileSync(join(show.folder, "clip.ts")), ["--input", `udp://${show.origin}:9000`, "--no-port-mapping"]];
+  let [tables, picture] = [0, 0];
+  for (; clip.readUInt16BE(picture + 1) !== 0x4100; picture += 188) if (clip.readUInt16BE(picture + 1) === 0x4000) tables = picture;
+  const origin = await show.broadcast(...input);
+  await sendByUdp(show, clip.subarray(0, tables), 10_000 * (1316 / tables));
+  const last = clip.subarray(0, tables).findLastIndex((_, at) => at % 188 === 0 && clip.readUInt16BE(at + 1) % 0x2000 === 0x101);
+  await until("the last packet is logged", () => holds(show.data, clip.subarray(last, last + 188)));
+  await origin.stop(signal);
+  const next = await show.broadcast(...input);
+  await sendByUdp(show, clip.subarray(tables));
+  await show.endEvent();
+  await succeeds(next);
+  await exported(show, "--event last --out all.mkv");
+  await assertHasClip(show, "all.mkv");
+};
+
 async function joinedMidway(show) {
   await show.makeClip("whole.ts", 4, 60, "-b:v 100k -pes_payload_size 0");
   const whole = readFileSync(join(show.folder, "whole.ts"));
@@ -248,4 +268,6 @@ test("received input", { concurrency: 3 }, (t) =>
     t.test("what waits for a paused mixcast-ingest outlives a stop", () => Show.of(stopWhileTheInputIsPaused)),
     t.test("the rung of slides is exported whole", () => Show.of(slidesWithARung)),
     t.test("sound from before the first picture is recorded", () => Show.of(soundBeforeThePicture)),
+    t.test("and outlives a stop", () => Show.of(soundBeforeARestart("SIGTERM"))),
+    t.test("and a crash", () => Show.of(soundBeforeARestart("SIGKILL"))),
   ]));

@@ -1,6 +1,6 @@
 // Video that came with a replaced stream key fails its own event's export, however late its server hears of that.
 import assert from "node:assert/strict";
-import { readdirSync, rmSync, statSync } from "node:fs";
+import { readdirSync, rmSync, statSync, symlinkSync } from "node:fs";
 import { join } from "node:path";
 import { describe } from "node:test";
 
@@ -47,6 +47,17 @@ describe("An encoder that a server admitted without etcd", { concurrency: true }
   story("is named though that server restarts before it hears of the change", async (day, show) => {
     await playUnheard(day, () => setKey(day, "the-next-crews-key"));
     await restartAfter(day);
+    await expectNamed(day, show);
+  });
+
+  story("is named though the disk refuses the note of its admission", async (day, show) => {
+    await playUnheard(day, async () => {
+      await setKey(day, "the-next-crews-key");
+      symlinkSync("nowhere/at/all", join(show.folder, "data1/admitted"));
+    });
+    assert.match(day.pair.servers[1].err, /cannot note this encoder's admission/);
+    signalEtcd(day, "SIGCONT");
+    await day.start(0);
     await expectNamed(day, show);
   });
 

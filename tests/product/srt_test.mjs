@@ -269,5 +269,5 @@ test("an end that never arrives is named", () =>
     down = true;
     encoder.child.stdin.end(packets("lost", 50).join(""));
     await ingest.says(/has stopped/);
-    assert.match(ingest.err, /lost SRT .* what it had not yet delivered/);
+    assert.match(ingest.err, /SRT .* has broken off .* what it had not yet delivered/);
   }));

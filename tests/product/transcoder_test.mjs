@@ -51,7 +51,7 @@ async function transcoderFails(show) {
   };
   await playsOn(low);
   signal("SIGKILL");
-  await origin.says(/lost the transcoder[^]*are on air/);
+  await origin.says(/the transcoder has failed[^]*are on air/);
   signal("SIGSTOP");
   await origin.says(/come too late[^]*does not catch up[^]*are on air/);
   await playsOn(low);

@@ -39,7 +39,7 @@ test("an encoder that listens is called until it has the right passphrase", () =
     const listens = (passphrase) => show.ffmpeg(`-re -i clip.ts -c copy -f mpegts ${address}?mode=listener&passphrase=${passphrase}&linger=30`);
     const wrong = listens("another-passphrase");
     const origin = await show.broadcast("--no-port-mapping", "--input", `${address}?mode=caller&passphrase=${KEY}&latency=500`);
-    await origin.says(/lost the SRT call .*passphrase/);
+    await origin.says(/the SRT call .* has failed .*passphrase/);
     await wrong.stop("SIGKILL");
     await succeeds(listens(KEY));
     await assertRecorded(show, origin);

@@ -21,6 +21,50 @@ Bytes kept_media(const Path& data) {
   return media;
 }
 
+// As a crash leaves it.
+void leave_log(const Path& data, const Bytes& video) {
+  const auto folder = InputLogFolder::create(data);
+  ASSERT_TRUE(folder && label_input_log(data, {TakeId{7}}));
+  const Bytes log = join({ConnectionMark{.at = Instant{1h}}.packet(), video});
+  std::ofstream{input_log_in(data) / "0.ts"}.write(reinterpret_cast<const char*>(log.data()),
+                                                   std::ssize(log));
+}
+
+std::size_t count_losses(const Path& data) {
+  return read_kept(data, [](const Path&, std::span<const Segment>, bool) {}).value().size();
+}
+
+TEST(InputLog, OneThatCannotBeReadStopsTheStartAndStays) {
+  const Scratch scratch;
+  const Path data = scratch / "";
+  leave_log(data, keyframe(3));
+  const Path unreadable = input_log_in(data) / "1.ts";
+  std::filesystem::create_directory(unreadable);
+  EXPECT_FALSE(adopt_input_log(data));
+
+  std::filesystem::remove(unreadable);
+  ASSERT_TRUE(adopt_input_log(data));
+  EXPECT_EQ(kept_media(data), keyframe(3));
+}
+
+TEST(InputLog, OneThatIsShortIsALossBeforeAndAfterTheNextStart) {
+  const Scratch scratch;
+  const Path data = scratch / "";
+  leave_log(data, keyframe(3));
+  std::ofstream{input_log_in(data) / "0-99999.short"};
+  EXPECT_EQ(count_losses(data), 1);
+  ASSERT_TRUE(adopt_input_log(data));
+  EXPECT_EQ(count_losses(data), 1);
+}
+
+TEST(InputLog, ALossThatNoVideoFollowsIsKept) {
+  const Scratch scratch;
+  const Path data = scratch / "";
+  leave_log(data, ConnectionMark{ConnectionMark::Kind::kInputMissing, Instant{2h}}.packet());
+  ASSERT_TRUE(adopt_input_log(data));
+  EXPECT_EQ(count_losses(data), 1);
+}
+
 TEST(InputLog, ABacklogOfManyChunksIsAdoptedWhole) {
   const Scratch scratch;
   const Path data = scratch / "";

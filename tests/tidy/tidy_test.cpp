@@ -152,6 +152,17 @@ TEST(Tidy, TheProtocolsOnlyRandomnessIsItsSeed) {
   expect_none_in_protocol(R"(<random>|\b(s?rand|getrandom|getentropy|randombytes_(buf|random|uniform))\()");
 }
 
+// Spool::lose() and Ingest::lose() also write the mark that fails the End.
+TEST(Tidy, OnlyOneFunctionOfEachProcessSaysThatInputIsLost) {
+  std::vector<std::string> sayers;
+  for (const Line& line : lines_of_src()) {
+    if (line.place.starts_with("origin/ingest") && line.code.find("\"lost") != std::string::npos)
+      sayers.push_back(line.place.substr(0, line.place.find(':')));
+  }
+  std::ranges::sort(sayers);
+  EXPECT_EQ(sayers, (std::vector<std::string>{"origin/ingest.cpp", "origin/ingest/spool.cpp"}));
+}
+
 TEST(Tidy, NoFileHasSwollen) {
   for (const char* folder : {"src", "lab", "tests", "bench"}) {
     for (const fs::path& path : sources(folder)) {

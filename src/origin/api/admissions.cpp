@@ -7,6 +7,7 @@ namespace mixcast::api {
 namespace {
 
 constexpr Duration kClockDoubt = 2s;
+constexpr Duration kTimeToNote = 500ms;
 
 EventTime by_wall_clock(Instant time) { return wall_clock() - (host_now() - time); }
 
@@ -22,10 +23,36 @@ bool is_stored(const Ledger& blamed, const Path& data) {
 
 }  // namespace
 
+void Admissions::add(const std::string& name) {
+  const std::scoped_lock lock{untold_mutex_};
+  if (auto encoder = parse_admission(folder() / name)) named_.push_back(std::move(*encoder));
+}
+
+Result<std::vector<AdmittedEncoder>> Admissions::list() {
+  return list_admissions(data_).map([&](std::vector<AdmittedEncoder> all) {
+    const std::scoped_lock lock{untold_mutex_};
+    std::erase_if(named_, [&](const AdmittedEncoder& each) {
+      return std::ranges::count(all, each.file, &AdmittedEncoder::file) > 0;
+    });
+    all.insert(all.end(), named_.begin(), named_.end());
+    return all;
+  });
+}
+
+void Admissions::doubt_unwritten() {
+  if (const std::scoped_lock lock{untold_mutex_}; named_.empty()) return;
+  for (const AdmittedEncoder& each : list().value_or(std::vector<AdmittedEncoder>{})) {
+    const Note doubt = doubt_of(each);
+    if (each.time < wall_clock() - kTimeToNote && !is_there(each.file) && !is_there(data_ / name_of(doubt)) &&
+        write_note(data_, doubt))
+      tell(doubt);
+  }
+}
+
 Result<Ledger> Admissions::judge(const Snapshot& now, const Ledger& events, Duration clock_offset) {
   Ledger found;
   if (now.lacks_key) return found;
-  const auto all = list_admissions(data_);
+  const auto all = list();
   if (!all) return fail("{}", all.error());
   for (const AdmittedEncoder& encoder : *all) {
     const auto& [file, time, digest] = encoder;
@@ -56,11 +83,13 @@ void Admissions::settle(const AdmittedEncoder& encoder, bool had_old_key) {
     tell(verdict);
   }
   ::unlink(encoder.file.c_str());
+  const std::scoped_lock untold{untold_mutex_};
+  std::erase_if(named_, [&](const AdmittedEncoder& each) { return each.file == encoder.file; });
 }
 
 void Admissions::doubt_all() {
   const std::scoped_lock lock{mutex_};
-  for (const AdmittedEncoder& each : list_admissions(data_).value_or(std::vector<AdmittedEncoder>{})) {
+  for (const AdmittedEncoder& each : list().value_or(std::vector<AdmittedEncoder>{})) {
     tell(*doubts_.insert(doubt_of(each)).first);
   }
 }

@@ -24,6 +24,7 @@ struct Controls {
   std::optional<Admissions> admissions;  // With partners. Only the store's thread judges them.
   Orders orders;
   std::atomic<Phase> phase = Phase::kStarting;
+  std::atomic<bool> is_leaving = false;  // So a request that is held must get its answer now.
   std::atomic<EventNumber> event = 0;    // That this server serves, or last served. 0 until it knows which.
   std::atomic<Duration> clock_offset{};  // The event clock less the wall clock.
   standby::Worker worker;                // For calls to `ingest`.

@@ -44,7 +44,9 @@ EventStore::Done answer_once(const Controls& controls, EventNumber id, decltype(
     const auto poll = [&controls, id, is_done,
                        until = host_now() + kPatience]() -> std::optional<http::Response> {
       if (is_done(controls, *controls.events->now(), id)) return answer(describe_event(controls, id));
-      return host_now() < until ? std::nullopt : std::optional{answer(describe_event(controls, id), 202)};
+      return host_now() < until && !controls.is_leaving
+                 ? std::nullopt
+                 : std::optional{answer(describe_event(controls, id), 202)};
     };
     reply(outcome.map([&] { return await(poll, answer(describe_event(controls, id), 202)); }));
   };

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -17,6 +18,7 @@ struct AdmittedEncoder {
   std::string digest;
 };
 
+[[nodiscard]] std::optional<AdmittedEncoder> parse_admission(const Path& file);
 Result<std::vector<AdmittedEncoder>> list_admissions(const Path& data);
 
 }  // namespace mixcast

@@ -29,6 +29,8 @@ constexpr std::string_view kPlainPageWarning =
     "and take the fan's ticket. Give --web-cert and --web-key, or an https --web-url";
 
 // Of mixcast-ingest.
+constexpr std::string_view kTrouble = "warning: ";
+
 bool is_bad_news(const std::string& line) {
   return line.starts_with("refused") || line.starts_with("left out") || line.starts_with("lost");
 }
@@ -65,7 +67,12 @@ class Director {
     origin.on_input_ended = [&] { input_ended_ = true; };
     connect_standby(origin);
     origin.on_own_tracker = [&](Tracker& tracker) { tracker_ = &tracker; };
-    origin.on_input_wait = [&](const InputWait& wait) { stocktaker_.note(wait); };
+    origin.on_input_wait = [&](InputWait wait) {
+      if (const auto& why = intake_.trouble())
+        wait.flaw = {"Input failed",
+                     fmt::format("The input has failed, and is tried again each second: {}", *why), true};
+      stocktaker_.note(wait);
+    };
     origin.on_stats = [&](const OriginStats& stats) {
       tend_input();
       take_stock(host_now(), stats);
@@ -85,8 +92,10 @@ class Director {
   void connect_standby(OriginOptions& origin) {
     origin.take_request = [&](Term term) { return controls_.orders.take_request(host_now(), term); };
     origin.api_progress = [&] { return standby::ApiProgress{controls_.store->now()->settings.key_version}; };
-    if (controls_.admissions)
+    if (controls_.admissions) {
       origin.take_notes = std::bind_front(&api::Admissions::take_notes, &*controls_.admissions);
+      origin.on_admitted = std::bind_front(&api::Admissions::add, &*controls_.admissions);
+    }
     origin.on_standing = [&](const Horizon& horizon, bool partner_acts) {
       page_.set_horizon(horizon);
       page_.set_standing_by(partner_acts);
@@ -245,7 +254,8 @@ class Director {
       outcome_ = fail("{}", news.error());
       return request_stop();
     }
-    for (const std::string& line : *news) tell(is_bad_news(line), line);
+    for (const std::string& line : *news)
+      line.starts_with(kTrouble) ? tell(true, line.substr(kTrouble.size())) : tell(is_bad_news(line), line);
   }
 
   void take_stock(Instant now, const OriginStats& stats) {
@@ -368,11 +378,10 @@ Result<> run_event(Station& station, LostEdges& lost_edges, const std::vector<Ad
                               station.controls().store->now()->page);
   if (!page) return fail("the watch page: {}", page.error());
   if (page->link().starts_with("http:")) warn(kPlainPageWarning);
-  return Intake::start(options.sources, options.plan, options.origin.data, options.origin.retention,
-                       station.controls(), identity.stream_id)
-      .and_then([&](Intake intake) {
-        return Director{station, lost_edges, std::move(intake), std::move(*page), report}.run();
-      });
+  Intake intake{options.sources,          options.plan,       options.origin.data,
+                options.origin.retention, station.controls(), identity.stream_id};
+  if (intake.trouble() && !station.has_started()) return fail("{}", *intake.trouble());
+  return Director{station, lost_edges, std::move(intake), std::move(*page), report}.run();
 }
 
 Result<> set_up_and_run(BroadcastOptions& options, const Report& report) {

@@ -7,6 +7,8 @@
 #include <utility>
 
 #include "origin/api/controls.h"
+#include "platform/os/backlog.h"
+#include "platform/os/stop.h"
 
 namespace mixcast {
 namespace {
@@ -15,6 +17,10 @@ constexpr int kStartLimitMs = 20'000;
 constexpr int kLookMs = 100;
 // Whoever hammers an ingest port must not flood the log.
 constexpr std::size_t kMaxNewsPerSecond = 8;
+
+bool is_ready(const std::string& line) { return line.starts_with("ready"); }
+
+bool is_loss(const std::string& line) { return line.starts_with("lost"); }
 
 std::vector<std::string> ingest_words(const std::vector<Source>& sources, const InputPlan& plan) {
   std::error_code ignored;
@@ -32,50 +38,46 @@ std::vector<std::string> ingest_words(const std::vector<Source>& sources, const 
 
 }  // namespace
 
-Result<Intake> Intake::start(const std::vector<Source>& sources, InputPlan plan, const Path& data,
-                             const Retention& retention, api::Controls& controls,
-                             const std::string& stream_id) {
-  Intake intake;
+Intake::Intake(const std::vector<Source>& sources, InputPlan plan, const Path& data,
+               const Retention& retention, api::Controls& controls, const std::string& stream_id)
+    : kind_(sources.front().kind) {
   auto log = InputLogFolder::create(data, retention).or_else(warn);
-  if (sources.front().kind == "stdin" && plan.to_words().empty()) {
-    intake.video_.reading = Fd{dup(STDIN_FILENO)};
-    return intake;
+  if (kind_ == "stdin" && plan.to_words().empty()) {
+    video_.reading = Fd{dup(STDIN_FILENO)};
+    return;
   }
   plan.marks_connections = true;
-  if (log) intake.log_.emplace(std::move(*log));
+  if (log) log_.emplace(std::move(*log));
   if (log) plan.log_folder = input_log_in(data);
-  if (sources.front().is_on_network()) intake.controls_ = &controls;
-  intake.opened_ = host_now();
-  intake.plays_file_ = sources.front().kind == "file";
-  intake.video_ = Pipe::open();
-  intake.news_ = Pipe::open();
+  if (sources.front().is_on_network()) controls_ = &controls;
+  opened_ = host_now();
+  video_ = Pipe::open();
+  news_ = Pipe::open();
+  put_off_roll_call(fd());
   // What does not fit is lost: news must never hold up the video.
-  for (const Fd* end : {&intake.news_.reading, &intake.news_.writing}) fcntl(end->get(), F_SETFL, O_NONBLOCK);
-  intake.command_ = {.words = ingest_words(sources, plan),
-                     .secrets = {"MIXCAST_STREAM_ID=" + stream_id},
-                     .output = intake.video_.writing.get(),
-                     .errors = intake.news_.writing.get()};
+  for (const Fd* end : {&news_.reading, &news_.writing}) fcntl(end->get(), F_SETFL, O_NONBLOCK);
+  command_ = {.words = ingest_words(sources, plan),
+              .secrets = {"MIXCAST_STREAM_ID=" + stream_id},
+              .output = video_.writing.get(),
+              .errors = news_.writing.get()};
   for (const Source& source : sources) {
-    std::ranges::copy(source.settings, std::back_inserter(intake.command_.secrets));
-    if (!source.certificate || intake.tls_) continue;
-    if (const auto used = intake.use_certificate(*source.certificate); !used) return fail("{}", used.error());
+    std::ranges::copy(source.settings, std::back_inserter(command_.secrets));
+    if (!certificate_) certificate_ = source.certificate;
   }
-  return intake.run_ingest().and_then([&] { return intake.await_ready(); }).map([&] {
-    return std::move(intake);
-  });
-}
-
-Result<> Intake::use_certificate(const http::Certificate& certificate) {
-  command_.secrets.push_back("MIXCAST_TLS_CHAIN=" + certificate.chain);
-  command_.secrets.push_back("MIXCAST_TLS_KEY=" + certificate.key);
-  // The web server warns of the same files.
-  return http::follow_certificate({certificate.chain, certificate.key}).map([&](http::CurrentPair pair) {
-    tls_ = std::move(pair);
-  });
+  if (const auto ready = run_ingest().and_then([&] { return await_ready(); }); !ready)
+    trouble_ = ready.error();
 }
 
 Result<> Intake::run_ingest() {
   Command command = command_;
+  if (certificate_) {
+    command.secrets.push_back("MIXCAST_TLS_CHAIN=" + certificate_->chain);
+    command.secrets.push_back("MIXCAST_TLS_KEY=" + certificate_->key);
+    // The web server warns of the same files.
+    auto pair = tls_ ? tls_ : http::follow_certificate({certificate_->chain, certificate_->key});
+    if (!pair) return fail("{}", pair.error());
+    tls_ = std::move(*pair);
+  }
   if (tls_) command.secrets.push_back("MIXCAST_TLS_PAIR=" + http::pair_as_pem(*tls_()));
   Fd orders;
   if (controls_ != nullptr) {
@@ -85,7 +87,10 @@ Result<> Intake::run_ingest() {
     if (const auto& admissions = controls_->admissions)
       command.secrets.push_back("MIXCAST_ADMISSIONS=" + admissions->folder().string());
   }
-  return Child::start(command).map([&](Child child) { ingest_.emplace(std::move(child)); });
+  return Child::start(command).map([&](Child child) {
+    ingest_.emplace(std::move(child));
+    exit_.reset();
+  });
 }
 
 Result<> Intake::await_ready() {
@@ -94,7 +99,7 @@ Result<> Intake::await_ready() {
   for (int waited = 0; waited < kStartLimitMs && poll(&news, 1, kLookMs) <= 0;) waited += kLookMs;
   const std::vector<std::string> lines = read_news();
   if (lines.empty()) return fail("mixcast-ingest did not start");
-  if (!lines.front().starts_with("ready")) return fail("{}", lines.front());
+  if (!is_ready(lines.front())) return fail("{}", lines.front());
   early_news_.assign(lines.begin() + 1, lines.end());
   return {};
 }
@@ -107,25 +112,38 @@ bool Intake::is_paused(bool wakes) {
 }
 
 Result<std::vector<std::string>> Intake::tend() {
-  if (!ingest_) return {};
-  const auto exit = exit_ ? std::exchange(exit_, std::nullopt) : ingest_->poll();
+  if (!video_.writing) return {};
+  if (ingest_ && !exit_) exit_ = ingest_->poll();
   std::vector<std::string> news = read_news();
-  if (!exit) return news;
-  ingest_.reset();
-  if (exit->ok()) {
+  if (ingest_ && !exit_) {
+    if (std::ranges::any_of(news, is_ready)) trouble_.reset();
+    return news;
+  }
+  if (exit_ && (kind_ == "file" || (kind_ == "stdin" && !exit_->crashed))) {
+    ingest_.reset();
+    if (exit_->crashed) return fail("mixcast-ingest crashed, and the file cannot go on from where it was");
+    if (!exit_->ok()) return fail("the input failed{}", news.empty() ? "" : ": " + news.back());
     video_.writing = {};
     return news;
   }
-  if (!exit->crashed) return fail("the input failed{}", news.empty() ? "" : ": " + news.back());
-  if (plays_file_) return fail("mixcast-ingest crashed, and the file cannot go on from where it was");
-  news.emplace_back("mixcast-ingest crashed and was started again; the encoder has to reconnect");
-  return run_ingest().map([&] { return news; });
+  if (exit_ && exit_->crashed && !trouble_) {
+    news.emplace_back("mixcast-ingest crashed and was started again; the encoder has to reconnect");
+  } else if (!news.empty()) {
+    trouble_ = news.back();
+    news.pop_back();
+  }
+  if (const auto started = run_ingest(); !started) trouble_ = started.error();
+  return news;
 }
 
 void Intake::end() {
   ingest_.reset();
-  if (log_) log_->discard();
-  log_.reset();
+  trouble_.reset();
+  // A stop may have cut the End short. It removes the log if all of that is stored.
+  if (log_ && !stop_requested()) {
+    log_->discard();
+    log_.reset();
+  }
   video_.writing = {};
   if (!command_.words.empty()) return;     // The origin reads our own pipe to its end.
   dup2(Pipe::open().reading.get(), fd());  // The origin's next read finds the end.
@@ -137,7 +155,10 @@ std::vector<std::string> Intake::read_news() {
   std::vector<std::string> lines = std::exchange(early_news_, {});
   for (const auto line : std::views::split(text, '\n')) {
     if (line.empty()) continue;
-    if (lines.size() >= kMaxNewsPerSecond) lines.pop_back();  // The last may say why the input has failed.
+    // The last may say why the input has failed, and the export refers to the line of a loss.
+    if (lines.size() >= kMaxNewsPerSecond &&
+        (!is_loss(lines.back()) || std::ranges::count_if(lines, is_loss) > 1))
+      lines.pop_back();
     lines.emplace_back(line.begin(), line.end());
   }
   return lines;

@@ -12,18 +12,18 @@
 
 namespace mixcast {
 
-// The sources, as one file descriptor of MPEG-TS. It runs mixcast-ingest, and again if that crashes,
-// unless a file would begin again. The descriptor ends, and the event with it, only when a file or stdin
-// does, or by end().
+// The sources, as one file descriptor of MPEG-TS. It runs mixcast-ingest, and again whenever that is
+// gone. Only a file or stdin can end the descriptor, and the event with it, or fail for good.
 class Intake {
  public:
-  // Returns once the sources' ports are open.
-  static Result<Intake> start(const std::vector<Source>& sources, InputPlan plan, const Path& data,
-                              const Retention& retention, api::Controls& controls,
-                              const std::string& stream_id);
+  // Returns once the sources' ports are open, or with a trouble().
+  Intake(const std::vector<Source>& sources, InputPlan plan, const Path& data, const Retention& retention,
+         api::Controls& controls, const std::string& stream_id);
 
   [[nodiscard]] int fd() const { return video_.reading.get(); }
   [[nodiscard]] Instant opened() const { return opened_; }
+  // Why it takes no input at present.
+  [[nodiscard]] const std::optional<std::string>& trouble() const { return trouble_; }
   // Or it has crashed, and its successor has yet to pass on what it had logged. For an End or a stop
   // it is woken, since what waits in its sockets would go with it.
   [[nodiscard]] bool is_paused(bool wakes);
@@ -33,7 +33,6 @@ class Intake {
   void end();
 
  private:
-  Result<> use_certificate(const http::Certificate& certificate);
   Result<> run_ingest();
   Result<> await_ready();
   std::vector<std::string> read_news();
@@ -43,12 +42,14 @@ class Intake {
   Pipe news_;
   std::vector<std::string> early_news_;  // What came along with "ready".
   Command command_;
-  http::CurrentPair tls_;      // If a source has a certificate.
+  std::optional<http::Certificate> certificate_;
+  http::CurrentPair tls_;      // Of that.
   Instant opened_ = kLongAgo;  // Of stdin that is not known.
-  bool plays_file_ = false;
+  std::string kind_;           // Of the first source.
   std::optional<InputLogFolder> log_;
   std::optional<Child> ingest_;
-  std::optional<Child::Exit> exit_;  // Of that.
+  std::optional<Child::Exit> exit_;  // Of that, until it has a successor.
+  std::optional<std::string> trouble_;
 };
 
 }  // namespace mixcast

@@ -76,6 +76,7 @@ Station::Station(const BroadcastOptions& options, const Identity& identity,
 
 Station::~Station() {
   controls_.events->finish();
+  controls_.is_leaving = true;
   controls_.store->finish();
   for (const Instant began = host_now();
        controls_.webhooks.is_delivering() && host_now() - began < (stop_requested() ? 300ms : 5s);)
@@ -189,6 +190,7 @@ void Station::follow(const api::Snapshot& now) {
   if (std::exchange(is_renamed_, is_renamed(now)) != is_renamed(now)) show_addresses();
   if (stream_key_ != now.stream_key) change_key(now);
   name_old_keys(now);
+  if (controls_.admissions) controls_.admissions->doubt_unwritten();
 }
 
 void Station::name_old_keys(const api::Snapshot& now) {

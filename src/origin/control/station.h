@@ -17,6 +17,7 @@ class Station {
 
   // An event's origin runs, with its watch page at that link.
   void note_start(const std::string& page_link);
+  [[nodiscard]] bool has_started() const { return has_started_; }
   // This server publishes, so partners that are still in the last event should follow. It does not block.
   void note_on_air();
   // That event's end is in the archive. It does not block.

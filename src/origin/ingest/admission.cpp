@@ -22,14 +22,16 @@ void create(const Path& file) {
   if (Fd{::open(file.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600)} && sync_folder(folder) &&
       sync_folder(folder.parent_path()))
     return;
-  tell(fail_errno("lost the note of this encoder's admission: cannot write in {}", folder.string()).value());
+  tell_trouble(fail_errno("cannot note this encoder's admission in {}", folder.string()).value());
 }
 
 }  // namespace
 
-void note_admission(const Path& folder, const std::string& key) {
+std::string note_admission(const Path& folder, const std::string& key) {
   const auto us = wall_clock().time_since_epoch() / 1us;
-  std::thread{create, folder / fmt::format("{}-{}", us, sha256_hex(bytes_of(key)))}.detach();
+  std::string name = fmt::format("{}-{}", us, sha256_hex(bytes_of(key)));
+  std::thread{create, folder / name}.detach();
+  return name;
 }
 
 }  // namespace mixcast::ingest

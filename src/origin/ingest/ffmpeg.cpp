@@ -99,6 +99,7 @@ Result<> play_file(const std::string& path, Stage& stage) {
                     input, [&] {
                       tell_once();
                       std::ranges::for_each(tracks.news, tell);
+                      for (const std::string& track : tracks.lost) stage.lose(track);
                     });
 }
 

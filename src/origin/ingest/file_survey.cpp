@@ -313,7 +313,7 @@ FileSurvey survey_file(const std::string& path, const std::vector<int>& programs
   for (std::size_t index = file["streams"].size(); index < whole["streams"].size(); ++index) {
     Track& late = survey.tracks.emplace_back(track_of(whole["streams"][index]));
     late.is_readable = false;
-    late.codec += ", which begins after 500 MB";
+    late.is_too_late = true;
   }
   for (Track& track : survey.tracks) {
     if (track.type != "video" || !track.is_readable || survey.codec_change) continue;

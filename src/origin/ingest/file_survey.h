@@ -14,8 +14,9 @@ struct FileSurvey {
     std::string type;
     std::string codec;
     bool is_readable = false;
-    bool is_avc = false;   // H.264 whose parameter sets are in the container.
-    bool is_hvcc = false;  // The same for HEVC.
+    bool is_too_late = false;  // For FFmpeg to find it in time.
+    bool is_avc = false;       // H.264 whose parameter sets are in the container.
+    bool is_hvcc = false;      // The same for HEVC.
     bool has_b_frames = false;
     int channels = 0;
     double pixel_aspect = 1;

@@ -27,6 +27,8 @@ class Selector {
     const std::string name = fmt::format("{} ({}, {})", track.index, track.type, track.codec);
     const bool is_video =
         track.type == "video" && (!std::exchange(has_video_, true) || file_.programs.size() > 1);
+    if (track.is_too_late && (is_video || track.type == "audio"))
+      return lost_.push_back(fmt::format("the file's track {}, which begins after 500 MB", name));
     if ((!is_video && track.type != "audio") || !track.is_readable) return left_out_.push_back(name);
     const std::size_t place = places_.size();
     places_[track.index] = place;
@@ -48,6 +50,7 @@ class Selector {
     TrackSelection selection{split(file_.input_options + input_options_ +
                                    (file_.lacks_pts && copies_video_ ? " -fflags +genpts" : "")),
                              split(options_ + program_options())};
+    selection.lost = lost_;
     selection.lead = lead_;
     if (!left_out_.empty()) {
       selection.news.push_back(
@@ -133,6 +136,7 @@ class Selector {
   std::string input_options_;
   std::string options_;
   Words left_out_;
+  Words lost_;
   Words converted_;
 };
 

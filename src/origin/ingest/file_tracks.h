@@ -9,6 +9,7 @@ struct TrackSelection {
   Words input_options;
   Words output_options;
   Words news;  // What is left out or converted, for the organizer.
+  Words lost;  // Tracks that should be sent, and cannot.
   Duration lead = kUsualLead;
   bool bypasses_ffmpeg = false;  // That cannot follow a track which changes its codec.
 };

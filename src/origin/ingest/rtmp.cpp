@@ -72,8 +72,11 @@ Result<> publish(RtmpSession& session, const std::string& who, Stage::Turn& turn
   if (!outcome) tell_refusal(who, outcome.error());
   if (outcome && !session.breakage()) turn.note_goodbye();
   if (const auto& why = session.breakage()) {
-    tell(fmt::format("lost {} ({}), and with it what it had not yet delivered", who, *why));
-    if (session.has_slipped()) return fail("{}", *why);
+    if (session.has_slipped()) {
+      turn.lose(fmt::format("the rest of {}: {}", who, *why));
+      return fail("{}", *why);
+    }
+    tell_broken_off(who, *why);
   }
   return outcome;
 }

@@ -16,21 +16,30 @@ Spool::Spool(InputPlan plan, std::size_t room) : plan_(std::move(plan)), room_(r
 }
 
 void Spool::inherit_log() {
-  const auto tell_of_loss = [](const std::string& why) {
-    tell("lost the log of the input, so a crash may cost what has yet to reach the origin: " + why);
-  };
-  Bytes replay = RollingLog::read(plan_.log_folder, kTsPacketBytes).or_else(tell_of_loss).value_or(Bytes{});
-  const std::size_t inherited = replay.size();
+  Result<Bytes> replay = RollingLog::read(plan_.log_folder, kTsPacketBytes);
+  const bool is_whole = replay && !RollingLog::is_short(plan_.log_folder);
+  const std::size_t inherited = replay ? replay->size() : 0;
   if (inherited > 0) {
     add({kLongAgo, ConnectionMark{ConnectionMark::Kind::kReplayBegins}.packet(), true});
-    add({kLongAgo, std::move(replay), true});
+    add({kLongAgo, std::move(*replay), true});
     add({kLongAgo, ConnectionMark{ConnectionMark::Kind::kReplayEnds}.packet(), true});
   }
-  log_.emplace(plan_.log_folder, inherited, std::bind_front(&Spool::untaken_bytes, this), tell_of_loss);
+  log_.emplace(
+      plan_.log_folder, inherited, std::bind_front(&Spool::untaken_bytes, this), [](const std::string& why) {
+        tell_trouble("input cannot be logged, so a crash may cost what has yet to reach the origin: " + why);
+      });
+  if (!is_whole)
+    lose("the input that waited at the crash: " + (replay ? "the disk had refused it" : replay.error()));
 }
 
-std::size_t Spool::untaken_bytes() {
+void Spool::lose(std::string_view what) {
+  tell(fmt::format("lost {}", what));
+  add({kLongAgo, packet_of({ConnectionMark::Kind::kInputMissing, host_now()})});
+}
+
+std::optional<std::size_t> Spool::untaken_bytes() {
   const std::lock_guard lock{mutex_};
+  if (hurry_is_announced(STDOUT_FILENO)) return std::nullopt;
   if (doubt_is_announced(STDOUT_FILENO)) return SIZE_MAX;
   return waiting_bytes_ + writing_bytes_ + transcoding_bytes_ + unread_bytes(STDOUT_FILENO);
 }
@@ -47,8 +56,7 @@ void Spool::write(Bytes packets, Instant due) {
     if (host_now() >= next_complaint_) {
       next_complaint_ = host_now() + 10s;
       lock.unlock();
-      tell(fmt::format("lost the room for more input: the origin has yet to read {} MB", room_ >> 20));
-      note_loss();
+      lose(fmt::format("the room for more input: the origin has yet to read {} MB", room_ >> 20));
       lock.lock();
     }
     changed_.wait(lock, [&] { return waiting_bytes_ < room_; });

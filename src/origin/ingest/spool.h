@@ -33,7 +33,9 @@ class Spool {
   void write(Bytes packets, Instant due = kLongAgo);
   // All that has been written is due at once.
   void hurry();
-  void note_loss() { add({kLongAgo, packet_of({ConnectionMark::Kind::kInputMissing, host_now()})}); }
+  // The only way to say that input is lost. It logs "lost " and `what`, and marks the place, so that the End
+  // and the export fail. Any thread may call it.
+  void lose(std::string_view what);
   // It hurries. The transcoder begins anew with each stream.
   void mark(const ConnectionMark& mark, bool ends_stream);
   // What a crash is to leave behind all that has been written, unless more is written first.
@@ -59,7 +61,7 @@ class Spool {
   }
   void add(Piece piece);
   void inherit_log();
-  [[nodiscard]] std::size_t untaken_bytes();
+  [[nodiscard]] std::optional<std::size_t> untaken_bytes();
   void run();
   // Nothing only at the end.
   std::optional<Piece> await_due();

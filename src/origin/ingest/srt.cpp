@@ -171,7 +171,7 @@ class Reorderer {
     }
   }
   void skip_hole() {
-    tell(fmt::format("lost {} packet(s) of {}, which never came", waiting_.begin()->first - next_, who_));
+    turn_.lose(fmt::format("{} packet(s) of {}, which never came", waiting_.begin()->first - next_, who_));
     next_ = waiting_.begin()->first;
     pass_on();
   }
@@ -241,10 +241,10 @@ void pass_on(SRTSOCKET socket, const Address& encoder, const std::string& who, S
   reorderer.finish();
   const int held = option_of(socket, SRTO_RCVDATA);
   if (held > 0)
-    tell(fmt::format("lost the last {} packet(s) of {}: the first of them never came", held, who));
+    turn.lose(fmt::format("the last {} packet(s) of {}: the first of them never came", held, who));
   // Neither libsrt nor an encoder's goodbye says how much was sent. Only the silence before the end tells.
   if (host_now() - heard >= kYieldAfterSilence)
-    tell(fmt::format("lost {} (it fell silent), and with it what it had not yet delivered", who));
+    tell_broken_off(who, "it fell silent");
   else if (held == 0)
     turn.note_goodbye();
 }
@@ -304,8 +304,8 @@ std::string call_once(const SrtCall& call, Stage& stage) {
   for (std::string told;; std::this_thread::sleep_for(1s)) {
     const std::string why = call_once(call, stage);
     if (std::exchange(told, why) != why && !why.empty())
-      tell(fmt::format("lost the SRT call to {} ({}); it is repeated until it succeeds",
-                       call.encoder.to_string(), why));
+      tell_trouble(fmt::format("the SRT call to {} has failed ({}); it is repeated until it succeeds",
+                               call.encoder.to_string(), why));
   }
 }
 

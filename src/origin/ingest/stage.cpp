@@ -14,6 +14,12 @@ constexpr Duration kTimeToWake = 200ms;
 
 void tell(std::string_view line) { std::fputs(fmt::format("{}\n", line).c_str(), stderr); }
 
+void tell_trouble(std::string_view line) { tell(fmt::format("warning: {}", line)); }
+
+void tell_broken_off(std::string_view who, std::string_view why) {
+  tell_trouble(fmt::format("{} has broken off ({}), so what it had not yet delivered is missing", who, why));
+}
+
 void tell_refusal(std::string_view who, std::string_view why) {
   tell(fmt::format("refused {}: {}", who, why));
 }
@@ -129,13 +135,14 @@ std::unique_ptr<Stage::Turn> Stage::claim(const std::string& who, std::function<
     return nullptr;
   }
   auto turn = std::make_unique<Turn>(*this, who, std::move(hang_up));
+  ConnectionMark mark{.at = turn->began_};
   if (key) {
     turn->showed_key_at_ = host_now();
-    if (!admissions_.empty()) note_admission(admissions_, *key);
+    if (!admissions_.empty()) mark.admission = note_admission(admissions_, *key);
   }
   turn_ = turn.get();
   stream_ = {.chooser = ProgramChooser{plan_.programs}};
-  spool_.mark({.at = turn->began_}, true);
+  spool_.mark(mark, true);
   return turn;
 }
 
@@ -150,12 +157,12 @@ std::unique_ptr<Stage::Turn> Stage::claim_since(const std::string& who, std::opt
   return turn;
 }
 
-// Their marks have the present time. An earlier one could say that the origin had got that far.
-void Stage::log_successors(const std::vector<Bytes>& streams) {
+// Their marks are those that claim_since() will make, since the origin may get those before the log does.
+void Stage::log_successors(const std::vector<Successor>& successors) {
   Bytes tail;
-  for (const Bytes& bytes : streams) {
+  for (const auto& [since, bytes] : successors) {
     Stream stream{.chooser = ProgramChooser{plan_.programs}};
-    for (const Bytes& part : {ConnectionMark{.at = host_now()}.packet(), stream.pass(bytes), stream.flush()})
+    for (const Bytes& part : {ConnectionMark{.at = since}.packet(), stream.pass(bytes), stream.flush()})
       tail.insert(tail.end(), part.begin(), part.end());
   }
   spool_.log_ahead(std::move(tail));

@@ -31,6 +31,10 @@ inline constexpr std::string_view kTaken = "another encoder is already publishin
 
 // One line on stderr, for the organizer.
 void tell(std::string_view line);
+// The same as a warning. Input that is lost is for Stage::lose().
+void tell_trouble(std::string_view line);
+// Whether such an encoder had more to send is not known.
+void tell_broken_off(std::string_view who, std::string_view why);
 void tell_refusal(std::string_view who, std::string_view why);
 
 // Our stdout, which one publisher at a time may write MPEG-TS to. Shared between threads.
@@ -40,6 +44,11 @@ class Stage {
     std::string id;  // Of its turn. No other has it, in this process or a later one.
     std::string who;
     bool has_connection = false;
+  };
+
+  struct Successor {
+    Instant since;
+    Bytes stream;
   };
 
   // The right to write, for as long as it lives.
@@ -56,7 +65,8 @@ class Stage {
     void write_patiently(ByteView bytes);
     // The same for one that the network holds back for a moment without a loss.
     void write_in_time(ByteView bytes);
-    void note_loss() { stage_.note_loss(); }
+    [[nodiscard]] const InputPlan& plan() const { return stage_.plan_; }
+    void lose(std::string_view what) { stage_.lose(what); }
     // Tells the origin whether more has arrived than has been written, so that an End waits for it.
     void expect_more(bool waits) { stage_.spool_.expect_more(Spool::Place::kSocket, waits); }
     // The same for input that a converter holds, until the turn ends.
@@ -103,14 +113,14 @@ class Stage {
   // For a sender without a connection, whose first bytes came at `since`, or at a time that is not known. If
   // it had the last turn too, it goes on with the same stream.
   [[nodiscard]] std::unique_ptr<Turn> claim_since(const std::string& who, std::optional<Instant> since);
-  // Something that has arrived, or was offered, cannot be passed on. The export will say so.
-  void note_loss() { spool_.note_loss(); }
+  // Something that is known to have been sent, or offered, cannot be passed on. See Spool::lose().
+  void lose(std::string_view what) { spool_.lose(what); }
   void hurry() { spool_.hurry(); }
   // Like Turn::expect_more(), but it lasts from one such sender to the next.
   void expect_datagrams(bool wait) { spool_.expect_more(Spool::Place::kDatagrams, wait); }
   // Logs the streams of those that would follow the publisher. So a
   // crash loses none of them, and if the publisher speaks again they are forgotten.
-  void log_successors(const std::vector<Bytes>& streams);
+  void log_successors(const std::vector<Successor>& successors);
   // Whether a publisher is on that has been heard within that time.
   [[nodiscard]] bool is_taken(Duration within = kYieldAfterSilence);
   // Before claim(), for a caller that will not try again: waits until a faltering publisher speaks, has left

@@ -18,9 +18,9 @@ constexpr Duration kTimeToDrain = 200ms;  // A stop may wait for only 500 ms.
 constexpr Duration kTimeToCatchUp = 10s;
 constexpr Duration kLongestRest = 16s;
 
-void tell_of_loss(const std::string& why) {
-  tell(fmt::format("lost the transcoder ({}). The source goes on, and another transcoder will be started",
-                   why));
+void tell_of_failure(const std::string& why) {
+  tell_trouble(fmt::format(
+      "the transcoder has failed ({}). The source goes on, and another transcoder will be started", why));
 }
 
 }  // namespace
@@ -156,13 +156,13 @@ void Transcoder::replace_dead_process(Instant now, const std::string& why) {
   if (!resumption) return give_up_process(now, why);
   auto process = TranscoderProcess::start(renditions_, resumption->delivered);
   if (!process) return give_up_process(now, why);
-  tell_of_loss(why);
+  tell_of_failure(why);
   on_air_ = false;
   process_.emplace(std::move(*process)).write(std::move(resumption->packets));
 }
 
 void Transcoder::give_up_process(Instant now, const std::string& why) {
-  tell_of_loss(why);
+  tell_of_failure(why);
   finishing_.clear();
   process_.reset();
   merger_.end_transcoded(false);

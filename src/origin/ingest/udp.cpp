@@ -77,13 +77,13 @@ class UdpPublisher {
     logged_at_ = now;
     std::map<Address, Instant> last_heard;
     for (const Datagram& each : waiting_) last_heard[each.from] = each.arrived;
-    std::vector<Bytes> streams;
+    std::vector<Stage::Successor> streams;
     std::optional<Address> sender;
     for (const Datagram& each : waiting_) {
       if (each.from != sender && sender && each.arrived < last_heard[*sender]) last_heard.erase(each.from);
       if (each.from != sender && (!last_heard.contains(each.from) || !may_succeed(each))) continue;
-      if (std::exchange(sender, each.from) != each.from) streams.emplace_back();
-      Bytes& stream = streams.back();
+      if (std::exchange(sender, each.from) != each.from) streams.push_back({each.arrived});
+      Bytes& stream = streams.back().stream;
       const bool is_in_mid_packet = stream.size() % kTsPacketBytes != 0;
       std::ranges::copy(is_in_mid_packet ? ByteView{each.bytes} : without_rtp_header(each.bytes),
                         std::back_inserter(stream));

@@ -9,12 +9,13 @@
 #include <fstream>
 #include <optional>
 #include <set>
+#include <thread>
 #include <vector>
 
 namespace mixcast {
 namespace {
 
-// Each is a lock on one byte. The last four are the reader's, whose end allows only a read lock.
+// Each is a lock on one byte. The last five are the reader's, whose end allows only a read lock.
 enum Sign : off_t {
   kBacklog,
   kWriter,
@@ -25,22 +26,25 @@ enum Sign : off_t {
   kHurry,
   kEnd,
   kDoubt,
-  kStandby
+  kStandby,
+  kRollCall  // The writer waits to get it from the reader, which is its answer.
 };
 
-void set_sign(int end, Sign sign, bool raised) {
+struct flock lock_on(Sign sign, short type) {
   struct flock lock {};
-  lock.l_type = !raised ? F_UNLCK : sign >= kHurry ? F_RDLCK : F_WRLCK;
+  lock.l_type = type;
   lock.l_start = sign;
   lock.l_len = 1;
+  return lock;
+}
+
+void set_sign(int end, Sign sign, bool raised) {
+  struct flock lock = lock_on(sign, !raised ? F_UNLCK : sign >= kHurry ? F_RDLCK : F_WRLCK);
   fcntl(end, F_SETLK, &lock);
 }
 
 std::optional<pid_t> holder_of(int end, Sign sign) {
-  struct flock lock {};
-  lock.l_type = F_WRLCK;
-  lock.l_start = sign;
-  lock.l_len = 1;
+  struct flock lock = lock_on(sign, F_WRLCK);
   if (fcntl(end, F_OFD_GETLK, &lock) != 0 || lock.l_type == F_UNLCK) return std::nullopt;
   return lock.l_pid;
 }
@@ -106,9 +110,21 @@ void announce_backlog(int writing, bool waits) { set_sign(writing, kBacklog, wai
 
 bool backlog_is_announced(int reading) { return holder_of(reading, kBacklog).has_value(); }
 
-void announce_writer(int writing) { set_sign(writing, kWriter, true); }
+void announce_writer(int writing) {
+  set_sign(writing, kWriter, true);
+  std::thread{[writing, answer = lock_on(kRollCall, F_WRLCK)] {
+    TEMP_FAILURE_RETRY(fcntl(writing, F_SETLKW, &answer));
+  }}.detach();
+}
+
+void put_off_roll_call(int reading) { set_sign(reading, kRollCall, true); }
+
+void call_roll(int reading) { set_sign(reading, kRollCall, false); }
+
+bool writer_is_silent(int reading) { return !holder_of(reading, kRollCall) && holder_of(reading, kWriter); }
 
 bool writer_has_work(int reading) {
+  if (writer_is_silent(reading)) return true;
   const auto writer = holder_of(reading, kWriter);
   // Twice, since work may pass to a thread that has been looked at.
   for (int look = 0; writer && look < 2; ++look) {
@@ -150,7 +166,7 @@ void announce_delay(int writing, bool holds_input) { set_sign(writing, kDelay, h
 
 bool delay_is_announced(int reading) { return holder_of(reading, kDelay).has_value(); }
 
-void announce_hurry(int reading, bool hurries) { set_sign(reading, kHurry, hurries); }
+void announce_hurry(int reading) { set_sign(reading, kHurry, true); }
 
 bool hurry_is_announced(int writing) { return holder_of(writing, kHurry).has_value(); }
 

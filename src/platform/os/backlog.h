@@ -19,9 +19,15 @@ inline constexpr std::size_t kMostBacklogBytes = 320 << 20;
 void announce_backlog(int writing, bool waits);
 // Ask this before looking into the pipe.
 [[nodiscard]] bool backlog_is_announced(int reading);
-// A writer that gets no CPU announces nothing. So it makes itself known once, and the reader asks the kernel.
+// A writer that hangs, or gets no CPU, announces nothing. So it makes itself known once, and a thread of its
+// own then waits for the reader's roll call, which can come only once.
 void announce_writer(int writing);
-// Whether that writer has a thread that is not asleep, or unread input. Ask this before the other two.
+// Before the writer starts.
+void put_off_roll_call(int reading);
+void call_roll(int reading);
+// Whether there is a writer that has yet to answer that call.
+[[nodiscard]] bool writer_is_silent(int reading);
+// Whether it is silent, or has a thread that is not asleep, or unread input. Ask this before the other two.
 [[nodiscard]] bool writer_has_work(int reading);
 // Whether bytes wait in its UDP sockets, or in the connections that it has accepted.
 [[nodiscard]] bool writer_has_unread_input(int reading);
@@ -34,12 +40,13 @@ void announce_clear_line(int writing, std::optional<bool> clear);
 // For a writer that delays its input by choice, and stops doing so once the reader announces a hurry.
 void announce_delay(int writing, bool holds_input);
 [[nodiscard]] bool delay_is_announced(int reading);
-void announce_hurry(int reading, bool hurries);
+// It is about to stop, and may not store what it reads from then on.
+void announce_hurry(int reading);
 [[nodiscard]] bool hurry_is_announced(int writing);
 // The reader will soon close the input, which is to go on as usual until then.
 void announce_end(int reading);
 [[nodiscard]] bool end_is_announced(int writing);
-// The reader holds input back that it has read, and so has yet to store it.
+// The reader has yet to store input that it has read, and that may take long.
 void announce_doubt(int reading, bool holds_input);
 [[nodiscard]] bool doubt_is_announced(int writing);
 // The reader stands by, and a partner publishes.

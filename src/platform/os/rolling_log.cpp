@@ -10,21 +10,29 @@ namespace mixcast {
 namespace {
 
 constexpr Duration kPeriod = 125ms;
+constexpr std::size_t kPeriodsOfGrace = 3;  // A crash may cost 0.4 s.
+constexpr std::string_view kShort = ".short";
 constexpr Duration kFileLength = 2s;
 constexpr Duration kTimeToStore = 3s;  // For the reader.
 // Only a disk that hangs lets this much gather.
 constexpr std::size_t kMostUnwrittenBytes = 64 << 20;
 
-Result<std::map<long, Path>> list_files(const Path& folder) {
+Result<std::map<long, Path>> list_files(const Path& folder, std::string_view extension = ".ts") {
   std::map<long, Path> files;
   std::error_code error;
   for (std::filesystem::directory_iterator each{folder, error}; !error && each != end(each);
        each.increment(error)) {
-    if (each->path().extension() == ".ts")
+    if (each->path().extension() == extension)
       files[std::strtol(each->path().stem().c_str(), nullptr, 10)] = each->path();
   }
   if (error) return fail("cannot list {}: {}", folder.string(), error.message());
   return files;
+}
+
+std::uintmax_t size_of(const Path& file) {
+  std::error_code missing;
+  const std::uintmax_t size = std::filesystem::file_size(file, missing);
+  return missing ? 0 : size;
 }
 
 Result<> sync_path(const Path& path) {
@@ -46,6 +54,15 @@ Result<Bytes> RollingLog::read(const Path& folder, std::size_t record_bytes) {
     log.insert(log.end(), bytes->begin(), bytes->end());
   }
   return log;
+}
+
+bool RollingLog::is_short(const Path& folder) {
+  return std::ranges::any_of(list_files(folder, kShort).value_or(std::map<long, Path>{}),
+                             [&](const auto& marker) {
+                               const std::string name = marker.second.filename();
+                               return size_of(folder / fmt::format("{}.ts", marker.first)) <
+                                      std::strtoull(&name[name.find('-') + 1], nullptr, 10);
+                             });
 }
 
 RollingLog::RollingLog(Path folder, std::size_t inherited, Untaken untaken,
@@ -70,12 +87,17 @@ void RollingLog::set_tail(Bytes tail) {
 
 void RollingLog::run(const std::stop_token& stop) {
   std::unique_lock lock{mutex_};
-  std::uint64_t written = added_ - unwritten_.size();
+  std::uint64_t logged = added_ - unwritten_.size();
   lock.unlock();
   for (const auto& [number, path] : list_files(folder_).value_or(std::map<long, Path>{})) {
-    files_.push_back({path, written});
+    files_.push_back({path, logged});
     next_number_ = number + 1;
   }
+  for (const auto& [number, path] : list_files(folder_, kShort).value_or(std::map<long, Path>{}))
+    std::tie(shortfall_, fell_short_at_) = std::pair{path, host_now()};
+  std::array<std::uint64_t, kPeriodsOfGrace> ends{};  // Of the stream, in the last rounds.
+  ends.fill(logged);
+  std::uint64_t taken = 0;
   Instant began = host_now();
   for (bool is_last = false; !is_last;) {
     lock.lock();
@@ -86,18 +108,24 @@ void RollingLog::run(const std::stop_token& stop) {
     const Bytes tail = std::exchange(tail_, {});
     const std::uint64_t end = added_;
     lock.unlock();
-    const std::uint64_t taken = end - std::min<std::uint64_t>(untaken_(), end);
-    if (std::exchange(written, end) + bytes.size() != end || pending_.size() > kMostUnwrittenBytes)
-      begin_anew();
+    const std::optional<std::size_t> untaken = untaken_();
+    taken = std::max(taken, end - std::min<std::uint64_t>(untaken.value_or(SIZE_MAX), end));
+    has_gap_ = has_gap_ || ends.back() + bytes.size() != end || pending_.size() > kMostUnwrittenBytes;
+    const std::uint64_t due = ends.front();
+    std::shift_left(ends.begin(), ends.end(), 1);
+    ends.back() = end;
     const bool is_retry = !pending_.empty();
-    pending_.insert(pending_.end(), bytes.begin(), bytes.end());
+    has_gap_ ? pending_.clear() : void(pending_.insert(pending_.end(), bytes.begin(), bytes.end()));
     const Result<> outcome =
-        write(end, is_retry)
+        (has_gap_ ? fail("the disk is {} MB behind", kMostUnwrittenBytes >> 20) : write(end, is_retry))
             .and_then([&] { return tail.empty() ? Result<>{} : replace_tail(tail); })
             .and_then([&] { return taken < end || !tail.empty() ? sync() : Result<>{}; });
-    // A backlog has no other copy, so it waits for room.
-    outcome || taken < end ? remove_taken(taken) : begin_anew();
+    if (outcome) logged = end;
     if (!outcome && on_failure_) std::exchange(on_failure_, nullptr)(outcome.error());
+    if (!untaken) continue;
+    note_shortfall(std::max(taken, logged) < due);
+    // A backlog has no other copy, so it waits for room.
+    outcome || !shortfall_.empty() || (taken < end && !has_gap_) ? remove_taken(taken) : begin_anew();
   }
 }
 
@@ -141,6 +169,22 @@ Result<> RollingLog::sync() {
   return std::exchange(has_new_file_, false) ? sync_path(folder_) : Result<>{};
 }
 
+// The marker needs no room, and says nothing once the file has grown.
+void RollingLog::note_shortfall(bool lacks_some) {
+  if (!lacks_some) {
+    if (!shortfall_.empty() && host_now() - kTimeToStore > fell_short_at_)
+      ::unlink(std::exchange(shortfall_, {}).c_str());
+    return;
+  }
+  fell_short_at_ = host_now();
+  const Path file = has_tail_ || files_.empty() ? next_path() : files_.back().path;
+  const Path marker = folder_ / fmt::format("{}-{}{}", file.stem().string(),
+                                            size_of(file) + pending_.size() + (has_gap_ ? 1 : 0), kShort);
+  if (marker == shortfall_ || !Fd{::open(marker.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644)}) return;
+  ::unlink(std::exchange(shortfall_, marker).c_str());
+  std::ignore = sync_path(folder_);
+}
+
 // One more stays than the reader has taken, in case it was held up before it could store that.
 void RollingLog::remove_taken(std::uint64_t taken) {
   const Instant now = host_now();
@@ -153,6 +197,7 @@ void RollingLog::remove_taken(std::uint64_t taken) {
 void RollingLog::begin_anew() {
   for (const File& file : std::exchange(files_, {})) ::unlink(file.path.c_str());
   pending_.clear();
+  has_gap_ = false;
   if (std::exchange(has_tail_, false)) ::unlink(next_path().c_str());
   ++next_number_;
 }

@@ -3,6 +3,7 @@
 #include <condition_variable>
 #include <deque>
 #include <functional>
+#include <optional>
 #include <thread>
 
 #include "platform/os/system.h"
@@ -12,13 +13,19 @@ namespace mixcast {
 // Keeps the end of a stream in a folder, until its reader has long had it. It writes on a thread of its own,
 // into files of a few seconds that are named N.ts. While the reader keeps up nothing is synced, so the files
 // are as a rule removed before they reach the disk.
+//
+// While the disk refuses bytes that the reader has yet to take, an empty file N-SIZE.short says how long N.ts
+// should be.
 class RollingLog {
  public:
-  // How many of the latest bytes the reader has yet to take charge of.
-  using Untaken = std::function<std::size_t()>;
+  // How many of the latest bytes the reader has yet to take charge of. Nothing once it is stopping: it
+  // vouches for no more, and is owed no more.
+  using Untaken = std::function<std::optional<std::size_t>()>;
 
   // What such a folder holds without a break, in whole records of that size.
   static Result<Bytes> read(const Path& folder, std::size_t record_bytes);
+  // Whether it ends before bytes that had long waited for the reader.
+  static bool is_short(const Path& folder);
 
   // It goes on after the files that are there, of which the reader is to get `inherited` bytes again. Both
   // functions are called on its thread, the second at most once.
@@ -44,6 +51,7 @@ class RollingLog {
   Result<> replace_tail(ByteView bytes);
   [[nodiscard]] Path next_path() const;
   Result<> sync();
+  void note_shortfall(bool lacks_some);
   void remove_taken(std::uint64_t taken);
   void begin_anew();
 
@@ -60,7 +68,10 @@ class RollingLog {
   long next_number_ = 0;
   bool has_new_file_ = false;  // Whose name is not synced.
   Bytes pending_;              // The disk has refused them so far.
-  bool has_tail_ = false;      // Under the next file's name.
+  bool has_gap_ = false;       // Those were too many, and so were all since.
+  Path shortfall_;             // Its marker, if any.
+  Instant fell_short_at_ = kLongAgo;
+  bool has_tail_ = false;  // Under the next file's name.
   std::jthread thread_{std::bind_front(&RollingLog::run, this)};
 };
 

@@ -14,7 +14,7 @@
 namespace mixcast {
 namespace {
 
-constexpr std::size_t kLabelBytes = 17;  // An earlier form lacks the clock.
+constexpr std::size_t kLabelBytes = 25;  // Earlier forms lack the time, or the clock too.
 // The last stored picture may begin in the file before the last.
 constexpr std::size_t kLastFiles = 2;
 // The room of what has given way may show only later.
@@ -30,7 +30,8 @@ Result<InputLabel> read_label(const Path& folder) {
   return read_file(folder / "take", kLabelBytes).map([](Bytes bytes) {
     bytes.resize(kLabelBytes);
     Reader in{bytes};
-    return InputLabel{TakeId{in.u64()}, in.u8() != 0, Duration{static_cast<std::int64_t>(in.u64())}};
+    return InputLabel{TakeId{in.u64()}, in.u8() != 0, Duration{static_cast<std::int64_t>(in.u64())},
+                      EventTime{Duration{static_cast<std::int64_t>(in.u64())}}};
   });
 }
 
@@ -72,11 +73,10 @@ Result<Segment> read_end_of(TakeId take, const Path& data) {
 Result<> spool_log(const Path& data, const Retention& retention) {
   std::vector<KeptLoss> losses;
   const auto cuts = read_input_log(data, &losses);
-  if (!cuts) {
-    warn("lost the input that waited in the log at the last crash or stop: " + cuts.error());
-    note_unread(unread_input(data, wall_clock(), 0));
-    return {};
-  }
+  if (!cuts)
+    return fail("{}. Mend that, or remove {} to give that input up", cuts.error(),
+                input_log_in(data).string());
+  if (!losses.empty()) warn("lost some of the input that waited at the last crash or stop, for want of room");
   std::ranges::for_each(losses, note_unread);
   Disk disk;
   const Salt salt{Reader{fresh_seed()}.u64()};
@@ -90,7 +90,8 @@ Result<> spool_log(const Path& data, const Retention& retention) {
       const bool is_full = errno == ENOSPC;
       auto failed = fail_errno("cannot write {}", file.string());
       ::unlink(file.c_str());
-      if (!is_full || ++tries > kMostTries || !retention.give_way(data, kChunkBytes, disk)) return failed;
+      if (!is_full || ++tries > kMostTries || !retention.give_way(data, kChunkBytes, disk))
+        return fail("{}. An export has it meanwhile. Make room, and start again", failed.value());
     }
     note_held(file, {Held::Edge::of(part.front()), Held::Edge::of(part.back())});
     if (rest.empty() && part.back().previous == 0) seal_kept(file);
@@ -111,11 +112,7 @@ Result<> adopt_input_log(const Path& data, const Retention& retention) {
   return spool_log(data, retention)
       .map([&] { remove_log(input_log_in(data)); })
       .map_error([](const std::string& why) {
-        return "input from before the last crash or stop has yet to be stored, and an export has it "
-               "meanwhile. "
-               "Make "
-               "room, and start again: " +
-               why;
+        return "input from before the last crash or stop has yet to be stored: " + why;
       });
 }
 
@@ -142,6 +139,7 @@ Result<> label_input_log(const Path& data, const InputLabel& label) {
   out.u64(static_cast<std::uint64_t>(label.take));
   out.u8(label.alone ? 1 : 0);
   out.u64(label.clock_offset.count());
+  out.u64(label.time.time_since_epoch().count());
   Disk disk;
   const Fd file{::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644)};
   if (file && disk.write(file, 0, bytes) && disk.sync(file) && disk.sync_entry(path)) return {};
@@ -158,14 +156,17 @@ Result<std::vector<Segment>> read_input_log(const Path& data, std::vector<KeptLo
   const auto log = RollingLog::read(folder, kTsPacketBytes);
   if (!is_there(folder / "take")) return {};  // A start has spooled it meanwhile.
   if (!label || !log) return fail("{}", !label ? label.error() : log.error());
-  if (label->take == TakeId{} || log->empty()) return {};
+  const bool is_short = RollingLog::is_short(folder);
+  if (label->take == TakeId{} || (log->empty() && !is_short)) return {};
   return read_end_of(label->take, data).map([&](const Segment& last) {
-    const StreamEnd end{last.media, last.media.empty()
-                                        ? kLongAgo
-                                        : Instant{last.born.time_since_epoch() - label->clock_offset}};
+    StreamEnd end{last.media, last.media.empty()
+                                  ? kLongAgo
+                                  : Instant{last.born.time_since_epoch() - label->clock_offset}};
     std::vector<Segment> cuts;
     TakeOffset source = last.source.plus(last.media.size());
     const Bytes rest = rest_of_log(end, *log);
+    // Without a stored cut, a mark has the date. Input that long had no keyframe may have left that behind.
+    if (last.media.empty()) end.reached = Instant{label->time.time_since_epoch() - label->clock_offset};
     for (SegmentId id = highest_kept(data); Cut & cut : cut_rest(end, rest)) {
       cuts.push_back({.id = ++id,
                       .born = EventTime{cut.born.time_since_epoch() + label->clock_offset},
@@ -175,13 +176,19 @@ Result<std::vector<Segment>> read_input_log(const Path& data, std::vector<KeptLo
                       .previous = label->alone ? last.previous : 0,
                       .source = std::exchange(source, source.plus(cut.size))});
     }
+    const EventTime reached = !cuts.empty()         ? cuts.back().born
+                              : !last.media.empty() ? last.born
+                                                    : label->time;
+    const auto lose = [&](EventTime at) {
+      if (losses != nullptr)
+        losses->push_back(unread_input(data, std::min(at, reached), label->alone ? last.previous : 0));
+    };
     for (const TsPacket packet : ts_packets(rest)) {
-      const auto mark = ConnectionMark::parse(packet);
-      if (losses == nullptr || cuts.empty() || !mark || mark->kind != ConnectionMark::Kind::kInputMissing)
-        continue;
-      const EventTime at{mark->at.time_since_epoch() + label->clock_offset};
-      losses->push_back(unread_input(data, std::min(at, cuts.back().born), cuts.back().previous));
+      if (const auto mark = ConnectionMark::parse(packet);
+          mark && mark->kind == ConnectionMark::Kind::kInputMissing)
+        lose(EventTime{mark->at.time_since_epoch() + label->clock_offset});
     }
+    if (is_short) lose(reached);
     return cuts;
   });
 }

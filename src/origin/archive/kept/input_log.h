@@ -35,6 +35,7 @@ struct InputLabel {
   TakeId take{};
   bool alone = true;      // The origin has no partners.
   Duration clock_offset;  // The event clock less the host's.
+  EventTime time;         // When it was labeled.
 };
 
 // Says whose input the log has, if one is being written.
@@ -44,8 +45,7 @@ void unlabel_input_log(const Path& data);
 // What a crash or a stop has left only there, as cuts of the spool. None while its server runs.
 // The losses that are marked among them are added to `losses`.
 Result<std::vector<Segment>> read_input_log(const Path& data, std::vector<KeptLoss>* losses = nullptr);
-// At a start: moves that into the spool. A log that cannot be read is marked as a loss, and one that cannot
-// be moved stays.
+// At a start: moves that into the spool. A log that cannot be read or moved stays, and that is a failure.
 Result<> adopt_input_log(const Path& data, const Retention& retention = {});
 
 }  // namespace mixcast

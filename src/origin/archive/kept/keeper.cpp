@@ -99,10 +99,13 @@ Result<> Keeper::sweep(Instant due) {
   return {};
 }
 
-bool Keeper::has_overdue(Instant due) const {
-  return std::ranges::any_of(unwritten_, [&](const Segment& cut) {
-    return cut.born < EventTime{due.time_since_epoch()} && is_needed(cut);
-  });
+Instant Keeper::first_unwritten() const {
+  Instant first = kNever;
+  for (const Segment& cut : unwritten_) {
+    if (Instant{cut.born.time_since_epoch()} < first && is_needed(cut))
+      first = Instant{cut.born.time_since_epoch()};
+  }
+  return first;
 }
 
 std::map<SegmentId, Bytes> Keeper::fetch(SegmentId first, SegmentId count) const {

@@ -41,7 +41,8 @@ class Keeper {
   void add_stored(const Segment& segment);
   // Writes what is not stored and was born before `due`. What cannot be written waits for the next sweep.
   Result<> sweep(Instant due);
-  [[nodiscard]] bool has_overdue(Instant due) const;
+  // The earliest birth of a cut that it needs and has yet to write, or kNever.
+  [[nodiscard]] Instant first_unwritten() const;
   // With partners: says that this process has written all of its input.
   void seal();
   // With partners: what it has written since the last call.

@@ -125,7 +125,10 @@ Result<> KeeperThread::sweep(Keeper& keeper, Instant due) {
   if (first_held_ != 0) keeper.hold_from(first_held_);
   for (const Segment& segment : mail.stored) keeper.add_stored(segment);
   // The sync then serves the younger cuts too, so a standby makes only four a second.
-  return keeper.sweep(keeper.has_overdue(due) ? kNever : due);
+  Result<> swept = keeper.sweep(keeper.first_unwritten() < due ? kNever : due);
+  refused_from_ = swept ? kNever : keeper.first_unwritten();
+  if (swept || !is_alone_) swept_at_ = host_now();
+  return swept;
 }
 
 void KeeperThread::serve_fetch(const Keeper& keeper) {

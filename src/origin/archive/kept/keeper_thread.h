@@ -25,6 +25,11 @@ class KeeperThread {
   // As unread_input() in files.h. It is marked when this returns, so that no End overtakes it.
   void add_loss(Instant after);
   void add_stored(const Segment& segment);
+  // The earliest birth of a cut that the disk refuses, or kNever.
+  [[nodiscard]] Instant refused_from() const { return refused_from_; }
+  // Whether the disk has hung for a second, or has refused a lone origin's cuts for as long. With partners a
+  // full disk's last room is for their segments.
+  [[nodiscard]] bool is_behind() const { return swept_at_.load() < host_now() - 1s; }
   [[nodiscard]] std::optional<std::string> poll_warning();
   [[nodiscard]] std::vector<KeptCommit> take_commits();
   // As in Keeper. One fetch at a time.
@@ -58,6 +63,8 @@ class KeeperThread {
   std::atomic<SegmentId> last_stored_;
   std::atomic<Duration> offset_;
   std::atomic<SegmentId> first_held_ = 0;  // 0: none.
+  std::atomic<Instant> refused_from_ = kNever;
+  std::atomic<Instant> swept_at_ = host_now();
   std::atomic<bool> over_ = false;
   std::atomic<bool> all_settled_ = false;
   std::mutex mutex_;

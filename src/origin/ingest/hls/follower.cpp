@@ -182,9 +182,8 @@ class Follower::TrackFollower {
       cursor_.pass(entry);
       if (!download) {
         has_break_ = true;
-        if (!entry.is_gap) owner_.has_loss_ = true;
-        tell(fmt::format("{} the segment {}: {}", entry.is_gap ? "left out" : "lost", entry.media.name(),
-                         download.error()));
+        const std::string what = fmt::format("the segment {}: {}", entry.media.name(), download.error());
+        entry.is_gap ? tell("left out " + what) : owner_.lose_(what);
         continue;
       }
       failing_since_ = kNever;
@@ -265,13 +264,13 @@ class Follower::TrackFollower {
     }
     has_break_ = true;
     const bool is_loss = failing_since_ != kNever && went_back_ == Back::kNo;
-    if (is_loss) owner_.has_loss_ = true;
     went_back_ = Back::kRepeating;  // It may only have been numbered anew.
-    tell(fmt::format(
-        fmt::runtime(is_loss ? "lost {1} segments of {0}, which left it before they could be fetched"
-                             : "{} has skipped {} numbers: segments left it unseen, or its "
-                               "packager has begun anew"),
-        http::public_part(url_), news.missed));
+    const std::string name = http::public_part(url_);
+    if (is_loss)
+      return owner_.lose_(
+          fmt::format("{} segments of {}, which left it before they could be fetched", news.missed, name));
+    tell(fmt::format("{} has skipped {} numbers: segments left it unseen, or its packager has begun anew",
+                     name, news.missed));
   }
 
   void note_state(std::string_view state, bool has_ended) {
@@ -308,8 +307,11 @@ class Follower::TrackFollower {
   Instant next_complaint_ = kLongAgo;
 };
 
-Follower::Follower(Site site, Lineup lineup, bool takes_newest)
-    : site_(std::move(site)), lineup_(std::move(lineup)), ended_(lineup_.tracks.size()) {
+Follower::Follower(Site site, Lineup lineup, bool takes_newest, std::function<void(std::string_view)> lose)
+    : site_(std::move(site)),
+      lineup_(std::move(lineup)),
+      lose_(std::move(lose)),
+      ended_(lineup_.tracks.size()) {
   const Cursor cursor{takes_newest, newest_of_all(site_, lineup_)};
   for (std::size_t track = 0; track < lineup_.tracks.size(); ++track) {
     threads_.emplace_back([this, track, cursor](const std::stop_token& stop) {

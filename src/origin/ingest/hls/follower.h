@@ -33,14 +33,13 @@ class Follower {
  public:
   // With `takes_newest` it begins with the segment that is newest now, and else with the next. Playlists are
   // never written at one instant, so that is the newest which all have.
-  Follower(Site site, Lineup lineup, bool takes_newest);
+  // `lose` hears of listed segments that are given up, on any thread.
+  Follower(Site site, Lineup lineup, bool takes_newest, std::function<void(std::string_view)> lose);
 
   // Each track's come in order.
   [[nodiscard]] std::optional<Download> await(Instant until);
   // Whether every playlist has ended, and all of it has been taken.
   [[nodiscard]] bool has_ended();
-  // Whether a listed segment has been given up since the last call.
-  [[nodiscard]] bool take_loss() { return has_loss_.exchange(false); }
   // Whether the master playlist now has other tracks.
   [[nodiscard]] bool is_outdated() const { return is_outdated_; }
 
@@ -52,8 +51,8 @@ class Follower {
 
   const Site site_;
   const Lineup lineup_;
+  const std::function<void(std::string_view)> lose_;
   std::atomic<bool> is_outdated_ = false;
-  std::atomic<bool> has_loss_ = false;
   std::mutex mutex_;  // For the next four.
   std::condition_variable_any changed_;
   std::deque<Download> downloads_;

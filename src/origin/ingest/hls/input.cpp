@@ -66,11 +66,14 @@ Result<> publish(Follower& follower, Muxer& muxer, const std::string& who, Stage
   Instant last_due = kLongAgo;
   for (bool holds_some = false; holds_some || !follower.is_outdated();) {
     auto download = await_download(follower, muxer, turn != nullptr);
-    if (follower.take_loss()) stage.note_loss();
     if (download) {
       given_up_at = host_now() + 3 * download->target + kYieldAfterSilence;
       download->is_spare = standby_is_announced(STDOUT_FILENO);
-      if (auto added = muxer.add(host_now(), std::move(*download)); !added) return added;
+      const std::string name = download->name;
+      if (auto added = muxer.add(host_now(), std::move(*download)); !added) {
+        stage.lose("the segment " + name);
+        return added;
+      }
       if (!turn) turn = stage.claim(who, [] {});
     }
     holds_some = turn && write_settled(muxer, *turn, stage, last_due);
@@ -94,7 +97,7 @@ Result<> follow_hls(const std::string& url, bool is_carried, Stage& stage) {
   for (bool is_under_way = first.has_value();; is_under_way = false) {
     const Lineup lineup = is_under_way ? *first : await_lineup(downloader, site);
     // How long ago the newest segment came is not known, and an input would keep that as delay for good.
-    Follower follower{site, lineup, is_carried || !is_under_way};
+    Follower follower{site, lineup, is_carried || !is_under_way, std::bind_front(&Stage::lose, &stage)};
     std::unique_ptr<Muxer> muxer;
     if (is_carried)
       muxer = std::make_unique<Wrapper>(host_now(), wall_clock(), lineup);

@@ -101,7 +101,7 @@ Result<std::vector<Receiver::Frame>> Receiver::poll_frames(Instant now) {
       frames.push_back({true, picture.keyframe, time, std::move(picture.access_unit)});
     }
   }
-  has_loss_ = unpacker_.take_loss() || has_loss_ || (now == kNever && unpacker_.is_in_mid_picture());
+  has_loss_ = unpacker_.take_loss() || has_loss_;
   if (sync_.holds_audio()) return frames;
   while (auto packet = audio_.poll(now, has_loss_)) {
     const Duration time = audio_.advance_to(packet->timestamp) + sync_.delay(audio_.kind);

@@ -32,6 +32,7 @@ class Receiver {
   [[nodiscard]] std::vector<Bytes> poll_feedback(Instant now);
   // Whether packets or pictures have been given up since the last call.
   [[nodiscard]] bool take_loss() { return std::exchange(has_loss_, false); }
+  [[nodiscard]] bool is_in_mid_picture() const { return unpacker_.is_in_mid_picture(); }
 
  private:
   struct Track {

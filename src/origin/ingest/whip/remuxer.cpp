@@ -11,6 +11,8 @@ constexpr int kOpusPid = 0x101;
 constexpr Duration kLongestFinish = 10s;  // Then it has hung. An End is answered after 15 s.
 constexpr Duration kUsualFinish = 3s;
 constexpr std::size_t kMostUnconvertedFrames = 16'384;
+constexpr std::int64_t kLastFrameTicks =
+    kTsTicksPerSecond / 10;  // The last of AAC may begin that much sooner.
 // `async` fills a lost packet's time with silence, and follows a step in the timestamps.
 constexpr const char* kConversion =
     "-probesize 32 -analyzeduration 0 -copyts -f mpegts -i pipe:0 -af aresample=async=1:min_hard_comp=0.01 "
@@ -25,6 +27,8 @@ Bytes opus_tables() {
   std::ranges::copy(section_packets(kPmtPid, pmt_section(program, 0), counter), std::back_inserter(packets));
   return packets;
 }
+
+std::int64_t time_of(ByteView opus) { return TsPacket{opus.first(kTsPacketBytes)}.dts().value_or(0); }
 
 }  // namespace
 
@@ -71,18 +75,26 @@ void Remuxer::add_converted(ByteView packets) {
       muxer_.add_sound(0, frame.pts * 1000 / kTsTicksPerSecond, frame.bytes);
     }
   }
-  const auto is_converted = [&](ByteView opus) {
-    return ticks_between(TsPacket{opus.first(kTsPacketBytes)}.dts().value_or(0), converted_pts_.value_or(0)) >
-           0;
-  };
-  while (converted_pts_ && unconverted_.size() > 1 && is_converted(unconverted_[1])) unconverted_.pop_front();
+  while (converted_pts_ && unconverted_.size() > 1 &&
+         ticks_between(time_of(unconverted_[1]), *converted_pts_) > 0)
+    unconverted_.pop_front();
+}
+
+Bytes Remuxer::unconverted() const {
+  if (unconverted_.empty()) return {};
+  const std::int64_t last = time_of(unconverted_.back());
+  if (!is_converting() && converted_pts_ && ticks_between(*converted_pts_, last) < kLastFrameTicks) return {};
+  Bytes packets = opus_tables();
+  for (const Bytes& frame : unconverted_) packets.insert(packets.end(), frame.begin(), frame.end());
+  return packets;
 }
 
 std::optional<TranscoderProcess> Remuxer::start_spare() const {
+  const Bytes audio = unconverted();
+  if (audio.empty()) return std::nullopt;
   auto spare = TranscoderProcess::start(ffmpeg({split(kConversion)}));
   if (!spare) return std::nullopt;
-  spare->write(opus_tables());
-  for (const Bytes& frame : unconverted_) spare->write(frame);
+  spare->write(audio);
   spare->close();
   return std::move(*spare);
 }
@@ -103,18 +115,18 @@ Bytes Remuxer::finish() {
   converter.close();
   const Instant began = host_now();
   const auto await = [&](Duration patience, const std::function<bool()>& is_done) {
-    for (; !converter.has_ended() && !is_done() && host_now() < began + patience;
-         add_converted(converter.advance())) {
+    for (; !is_done() && host_now() < began + patience; add_converted(converter.advance())) {
       auto interests = converter.interests();
-      ::poll(interests.data(), interests.size(), 5);
+      ::poll(interests.data(), converter.has_ended() ? 0 : interests.size(), 5);
     }
   };
-  await(kUsualFinish, [] { return false; });
-  auto spare = converter.has_ended() ? std::nullopt : start_spare();
+  await(kUsualFinish, [&] { return converter.has_ended(); });
+  auto spare = start_spare();
   Bytes spares;
   await(kLongestFinish, [&] {
     if (spare) std::ranges::copy(spare->advance(), std::back_inserter(spares));
-    return spare && spare->has_ended() && !spares.empty();
+    if (spare && spare->has_ended() && !spares.empty()) return true;
+    return converter.has_ended() && (!spare || spare->has_ended() || unconverted().empty());
   });
   if (spare && spare->has_ended() && !spares.empty()) {
     converter_.reset();

@@ -16,9 +16,10 @@ class Remuxer {
   void add(const Receiver::Frame& frame);
   // Whole TS packets. Call it every few milliseconds. It fails if FFmpeg has died.
   Result<Bytes> poll();
-  // The rest, for which it waits. If FFmpeg hangs, another gets what that has not delivered.
+  // The rest, for which it waits. If FFmpeg hangs or has died, another gets what that has not delivered.
   [[nodiscard]] Bytes finish();
-  // After `finish`, the audio that FFmpeg still has is lost.
+  // After `finish`: the audio that no FFmpeg has delivered, as MPEG-TS with Opus, or nothing.
+  [[nodiscard]] Bytes unconverted() const;
   [[nodiscard]] bool is_converting() const { return converter_ && !converter_->has_ended(); }
 
  private:

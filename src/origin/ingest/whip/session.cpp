@@ -1,6 +1,9 @@
 #include "origin/ingest/whip/session.h"
 
+#include <fcntl.h>
+
 #include "base/crypto/hex.h"
+#include "platform/os/pipe.h"
 #include "protocol/webrtc/dtls.h"
 #include "protocol/webrtc/stun.h"
 
@@ -9,6 +12,19 @@ namespace {
 
 constexpr std::size_t kMostPaths = 16;
 constexpr Duration kLongestFarewell = 1s;  // From the last packet to the DELETE.
+// Each mark is a few files. A partner's video is looked at for 8 s around it.
+constexpr Duration kLossPeriod = 5s;
+
+// Beside the archive, whose track is AAC. Returns the end of a sentence that says where.
+std::string set_aside(ByteView opus, const InputPlan& plan) {
+  if (opus.empty() || plan.log_folder.empty()) return "";
+  const Path path = Path{plan.log_folder}.parent_path() /
+                    fmt::format("unconverted-{}.ts", wall_clock().time_since_epoch() / 1ms);
+  const Fd file{::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644)};
+  if (!file || !write_all(file.get(), opus) || fsync(file.get()) != 0)
+    return fail_errno(", and {} cannot be written", path.string()).value();
+  return ". Its Opus is in " + path.string();
+}
 
 }  // namespace
 
@@ -66,21 +82,22 @@ void Session::pass_on(Instant now) {
   if (!packets) return give_up(packets.error());
   if (!packets->empty()) turn_->write(*packets);
   if (now < next_loss_report_ || !receiver_.take_loss()) return;
-  next_loss_report_ = host_now() + 10s;
-  tell(fmt::format("lost packets of {} for good: audio has silence there, and video goes on with a keyframe",
-                   who_));
+  next_loss_report_ = host_now() + kLossPeriod;
+  turn_->lose(fmt::format(
+      "packets of {} for good: audio has silence there, and video goes on with a keyframe", who_));
 }
 
 void Session::give_up(const std::string& why) {
-  if (!std::exchange(has_failed_, true)) tell(fmt::format("lost {} ({})", who_, why));
+  if (!std::exchange(has_failed_, true)) tell_broken_off(who_, why);
 }
 
 Farewell Session::finish(Instant now) {
-  if (!has_failed_) pass_on(kNever);
+  pass_on(kNever);
   // Only a later packet would show how many were sent.
   if (!has_failed_ && now - heard_ > kLongestFarewell) {
-    tell(fmt::format("lost whatever {} sent in its last {:.1f} s, in which no packet came", who_,
-                     std::chrono::duration<double>{now - heard_}.count()));
+    tell_broken_off(who_, fmt::format("no packet came in its last {:.1f} s", to_seconds(now - heard_)));
+  } else if (!has_failed_ && receiver_.is_in_mid_picture()) {
+    tell_broken_off(who_, "it left in the middle of a picture");
   }
   Farewell farewell{now, [reply = reply_, alert = security_.close()] {
                       if (reply && !alert.empty()) reply(alert);
@@ -88,10 +105,9 @@ Farewell Session::finish(Instant now) {
   turn_->expect_conversion();
   if (const Bytes rest = remuxer_.finish(); !rest.empty()) turn_->write(rest);
   if (!has_failed_) turn_->note_goodbye();
-  if (remuxer_.is_converting()) {
-    tell(fmt::format("lost the last audio of {}, since FFmpeg did not convert it in time", who_));
-    turn_->note_loss();
-  }
+  if (const Bytes opus = remuxer_.unconverted(); remuxer_.is_converting() || !opus.empty())
+    turn_->lose(fmt::format("the last audio of {}, since FFmpeg did not convert it in time{}", who_,
+                            set_aside(opus, turn_->plan())));
   return farewell;
 }
 
