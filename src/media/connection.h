@@ -13,8 +13,7 @@ namespace mixcast {
 struct ConnectionMark {
   enum class Kind : std::uint8_t {
     kBegan = 1,
-    kSaidGoodbye = 2,  // It has sent all that it had, and has closed in order.
-    kLost = 3,         // It fell silent, broke off, or was dropped.
+    kLeft = 3,  // Older logs also have 2 for this.
     // Between these two, a new mixcast-ingest repeats the log of one that has crashed.
     kReplayBegins = 4,
     kReplayEnds = 5,

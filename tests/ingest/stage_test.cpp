@@ -84,29 +84,29 @@ TEST_F(Staging, AnEncoderMayReconnectWhileTheTranscoderFinishes) {
   EXPECT_TRUE(is_taken);
 }
 
-TEST_F(Staging, OnlyAnEncoderThatLeavesByItselfAndInOrderHasSaidGoodbye) {
+TEST_F(Staging, EachTurnIsMarkedAndNoEncoderCanForgeAMark) {
   std::optional<Stage> stage{InputPlan{.marks_connections = true}};
-  stage->claim("in order", [] {})->note_goodbye();
-  stage->claim("broken off", [] {})->write(ConnectionMark{kSaidGoodbye}.packet());
+  std::ignore = stage->claim("in order", [] {});
+  stage->claim("broken off", [] {})->write(ConnectionMark{kInputMissing}.packet());
   auto dropped = stage->claim("dropped", [] {});
   stage->drop_earlier(host_now());
-  std::exchange(dropped, nullptr)->note_goodbye();
+  dropped.reset();
   for (const char* sender : {"by UDP", "by UDP", "from another port"})
     std::ignore = stage->claim_since(sender, host_now());
 
   const auto marks = marks_in(finish(stage));
   EXPECT_EQ(marks, (decltype(marks){{kBegan, false},
-                                    {kSaidGoodbye, false},
+                                    {kLeft, false},
                                     {kBegan, false},
-                                    {kLost, false},
+                                    {kLeft, false},
                                     {kBegan, false},
-                                    {kLost, false},
+                                    {kLeft, false},
                                     {kBegan, false},
-                                    {kLost, false},
+                                    {kLeft, false},
                                     {kBegan, true},
-                                    {kLost, false},
+                                    {kLeft, false},
                                     {kBegan, false},
-                                    {kLost, false}}));
+                                    {kLeft, false}}));
 }
 
 }  // namespace

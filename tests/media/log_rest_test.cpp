@@ -107,7 +107,7 @@ TEST(LogRest, ItEndsBeforeWhatAPowerCutLeftUnwritten) {
 
 TEST(LogRest, ItIsCutAndDatedAsTheOriginWouldHave) {
   const Bytes had = pictures(53, 55);
-  const Bytes rest = join({pictures(55, 65), mark(kLost), mark(kBegan, kSecond), pictures(5, 20)});
+  const Bytes rest = join({pictures(55, 65), mark(kLeft), mark(kBegan, kSecond), pictures(5, 20)});
   Bytes all;
   std::vector<Instant> keyframes;
   for (const Cut& cut : cut_rest({had, kFirst}, rest)) {
@@ -131,7 +131,7 @@ Bytes filtered(const Bytes& input) {
 
 TEST(LogRest, AReplayPassesOnEachPacketAndMarkOnce) {
   const Bytes log =
-      join({mark(kBegan), pictures(0, 12), mark(kSaidGoodbye), mark(kBegan, kSecond), pictures(0, 12)});
+      join({mark(kBegan), pictures(0, 12), mark(kLeft), mark(kBegan, kSecond), pictures(0, 12)});
   const Bytes replay = join({mark(kReplayBegins), log, mark(kReplayEnds)});
   for (std::size_t had = 0; had <= log.size(); had += kTsPacketBytes) {
     const Bytes read{log.begin(), log.begin() + static_cast<std::ptrdiff_t>(had)};

@@ -51,7 +51,7 @@ TEST(InputLog, OneThatIsShortIsALossBeforeAndAfterTheNextStart) {
   const Scratch scratch;
   const Path data = scratch / "";
   leave_log(data, keyframe(3));
-  std::ofstream{input_log_in(data) / "0-99999.short"};
+  std::ofstream{input_log_in(data) / "0-99999.short"}.close();
   EXPECT_EQ(count_losses(data), 1);
   ASSERT_TRUE(adopt_input_log(data));
   EXPECT_EQ(count_losses(data), 1);

@@ -59,26 +59,26 @@ TEST_F(Connections, MarksAreTakenOutAndTellTheirPlace) {
   const Bytes first = send(0s, 1s);
   const Bytes last = picture(1s);
   const Bytes next = picture(0s, true);
-  write(join({last, mark(kSaidGoodbye), mark(kBegan), next}));
+  write(join({last, mark(kLeft), mark(kBegan), next}));
 
   EXPECT_EQ(taken(), join({first, last, next}));
   ASSERT_EQ(marks.size(), 3);
   EXPECT_EQ(marks[0].at, began);
   EXPECT_EQ(marks[0].place, TakeOffset{ingest.take_id()});
-  EXPECT_EQ(marks[1].kind, kSaidGoodbye);
+  EXPECT_EQ(marks[1].kind, kLeft);
   EXPECT_EQ(marks[1].place.offset, first.size() + last.size());
   EXPECT_EQ(marks[2].place, marks[1].place);
 }
 
 TEST_F(Connections, AnEncoderThatSentNothingIsNoError) {
-  write(join({mark(kBegan), mark(kLost)}));
+  write(join({mark(kBegan), mark(kLeft)}));
   source.writing = {};
   EXPECT_TRUE(ingest.advance(now, true));
 }
 
 TEST_F(Connections, TheVideoOfEachEncoderBeginsAtAKeyframeAndItsSoundAtOnce) {
   const Bytes first = send(10s, 12s);
-  write(join({mark(kLost), mark(kBegan), packet(kVideoPid), sound()}));
+  write(join({mark(kLeft), mark(kBegan), packet(kVideoPid), sound()}));
   send(2s, 3s, false);
   const Bytes second = send(3s, 4s);
   wait(1s);
@@ -91,14 +91,14 @@ TEST_F(Connections, TheVideoOfEachEncoderBeginsAtAKeyframeAndItsSoundAtOnce) {
 
 TEST_F(Connections, AStreamThatGoesOnAfterAReconnectKeepsAllItsPictures) {
   const Bytes first = send(10s, 12s);
-  write(join({mark(kLost), mark(kBegan)}));
+  write(join({mark(kLeft), mark(kBegan)}));
   const Bytes second = send(12100ms, 13s, false);
   EXPECT_EQ(taken(), join({first, second}));
 }
 
 TEST_F(Connections, AnOpeningIsNotDatedByAStallInTheBreakBeforeIt) {
   send(10s, 14s);
-  write(mark(kSaidGoodbye));
+  write(mark(kLeft));
   wait(8s);
   now += 400ms;
   wait(4s);

@@ -43,7 +43,6 @@ Result<> pass_on(int input, const std::string& who, Stage& stage) {
     if (count > 0) turn->write_patiently(ByteView{buffer}.first(count));
     turn->expect_more(unread_bytes(input) > 0);
   }
-  turn->note_goodbye();
   return {};
 }
 

@@ -70,7 +70,6 @@ Result<> publish(RtmpSession& session, const std::string& who, Stage::Turn& turn
   turn.write_in_time(remuxer.finish());
   tell_of_malformed();
   if (!outcome) tell_refusal(who, outcome.error());
-  if (outcome && !session.breakage()) turn.note_goodbye();
   if (const auto& why = session.breakage()) {
     if (session.has_slipped()) {
       turn.lose(fmt::format("the rest of {}: {}", who, *why));

@@ -243,10 +243,7 @@ void pass_on(SRTSOCKET socket, const Address& encoder, const std::string& who, S
   if (held > 0)
     turn.lose(fmt::format("the last {} packet(s) of {}: the first of them never came", held, who));
   // Neither libsrt nor an encoder's goodbye says how much was sent. Only the silence before the end tells.
-  if (host_now() - heard >= kYieldAfterSilence)
-    tell_broken_off(who, "it fell silent");
-  else if (held == 0)
-    turn.note_goodbye();
+  if (host_now() - heard >= kYieldAfterSilence) tell_broken_off(who, "it fell silent");
 }
 
 void serve(SRTSOCKET socket, SocketAddress from, Stage& stage, const std::optional<std::string>& key) {

@@ -60,9 +60,7 @@ Stage::Turn::~Turn() {
   announce_clear_line(STDOUT_FILENO, std::nullopt);
   tell_of_junk();
   const std::lock_guard lock{stage_.mutex_};
-  using enum ConnectionMark::Kind;
-  stage_.spool_.mark({said_goodbye_ && !was_dropped_ ? kSaidGoodbye : kLost, host_now()},
-                     stream.sender.empty());
+  stage_.spool_.mark({ConnectionMark::Kind::kLeft, host_now()}, stream.sender.empty());
   expect_more(false);
   stage_.spool_.expect_more(Spool::Place::kConverter, false);
   tell(fmt::format("{} has stopped publishing", who_));
@@ -210,7 +208,6 @@ void Stage::set_key(std::string key, Instant old_held_at) {
 }
 
 void Stage::hang_up(std::unique_lock<std::mutex>& lock, Duration patience) {
-  turn_->was_dropped_ = true;
   if (turn_->hang_up_) turn_->hang_up_();
   freed_.wait_for(lock, patience, [this, id = turn_->id_] { return turn_ == nullptr || turn_->id_ != id; });
 }

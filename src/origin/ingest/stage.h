@@ -73,8 +73,6 @@ class Stage {
     void expect_conversion() { stage_.spool_.expect_more(Spool::Place::kConverter, true); }
     // For each arrival: whether the line's queue seems empty. The origin is told while the line is clear.
     void note_line(bool seems_empty);
-    // The encoder has closed in order. That does not count if we have hung up on it.
-    void note_goodbye() { said_goodbye_ = true; }
     [[nodiscard]] bool is_in_mid_packet() const { return stage_.stream_.framer.held_bytes() > 0; }
     [[nodiscard]] bool falters() const { return silence() >= kFalteringAfterSilence; }
     [[nodiscard]] bool silent() const { return silence() >= kYieldAfterSilence; }
@@ -92,8 +90,6 @@ class Stage {
     std::string who_;
     std::function<void()> hang_up_;
     std::atomic<Instant> heard_;  // kNever during a write.
-    bool said_goodbye_ = false;
-    bool was_dropped_ = false;
     LineWatch line_;
     std::optional<bool> line_clear_;
     std::size_t junk_bytes_ = 0;  // Not yet told of.

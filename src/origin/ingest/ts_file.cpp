@@ -86,7 +86,6 @@ Result<> play_ts_file(const Fd& file, const std::string& who, Leaps leaps, Stage
   Pacer pacer{*turn, leaps};
   Result<> played = for_each_packet(file, std::bind_front(&Pacer::add, &pacer));
   pacer.flush();
-  if (played) turn->note_goodbye();
   return played;
 }
 

@@ -70,6 +70,36 @@ Result<Segment> read_end_of(TakeId take, const Path& data) {
   return end;
 }
 
+// What `log` has beyond `last`.
+std::vector<Segment> cut_log(const Path& data, const InputLabel& label, const Segment& last, ByteView log,
+                             bool is_short, std::vector<KeptLoss>* losses) {
+  const auto date = [&](Instant at) { return EventTime{at.time_since_epoch() + label.clock_offset}; };
+  // Without a stored cut, a mark has the date. Input that long had no keyframe may have left that behind.
+  EventTime reached = last.media.empty() ? label.time : last.born;
+  const StreamEnd end{last.media, Instant{reached.time_since_epoch() - label.clock_offset}};
+  const Bytes rest = rest_of_log(last.media.empty() ? StreamEnd{} : end, log);
+  const SegmentId previous = label.alone ? last.previous : 0;
+  std::vector<Segment> cuts;
+  TakeOffset source = last.source.plus(last.media.size());
+  for (SegmentId id = highest_kept(data); Cut & cut : cut_rest(end, rest)) {
+    cuts.push_back({.id = ++id,
+                    .born = reached = date(cut.born),
+                    .keyframe = cut.keyframe,
+                    .size = cut.size,
+                    .media = std::move(cut.media),
+                    .previous = previous,
+                    .source = std::exchange(source, source.plus(cut.size))});
+  }
+  if (losses == nullptr) return cuts;
+  for (const TsPacket packet : ts_packets(rest)) {
+    const auto mark = ConnectionMark::parse(packet);
+    if (mark && mark->kind == ConnectionMark::Kind::kInputMissing)
+      losses->push_back(unread_input(data, std::min(date(mark->at), reached), previous));
+  }
+  if (is_short) losses->push_back(unread_input(data, reached, previous));
+  return cuts;
+}
+
 Result<> spool_log(const Path& data, const Retention& retention) {
   std::vector<KeptLoss> losses;
   const auto cuts = read_input_log(data, &losses);
@@ -159,37 +189,7 @@ Result<std::vector<Segment>> read_input_log(const Path& data, std::vector<KeptLo
   const bool is_short = RollingLog::is_short(folder);
   if (label->take == TakeId{} || (log->empty() && !is_short)) return {};
   return read_end_of(label->take, data).map([&](const Segment& last) {
-    StreamEnd end{last.media, last.media.empty()
-                                  ? kLongAgo
-                                  : Instant{last.born.time_since_epoch() - label->clock_offset}};
-    std::vector<Segment> cuts;
-    TakeOffset source = last.source.plus(last.media.size());
-    const Bytes rest = rest_of_log(end, *log);
-    // Without a stored cut, a mark has the date. Input that long had no keyframe may have left that behind.
-    if (last.media.empty()) end.reached = Instant{label->time.time_since_epoch() - label->clock_offset};
-    for (SegmentId id = highest_kept(data); Cut & cut : cut_rest(end, rest)) {
-      cuts.push_back({.id = ++id,
-                      .born = EventTime{cut.born.time_since_epoch() + label->clock_offset},
-                      .keyframe = cut.keyframe,
-                      .size = cut.size,
-                      .media = std::move(cut.media),
-                      .previous = label->alone ? last.previous : 0,
-                      .source = std::exchange(source, source.plus(cut.size))});
-    }
-    const EventTime reached = !cuts.empty()         ? cuts.back().born
-                              : !last.media.empty() ? last.born
-                                                    : label->time;
-    const auto lose = [&](EventTime at) {
-      if (losses != nullptr)
-        losses->push_back(unread_input(data, std::min(at, reached), label->alone ? last.previous : 0));
-    };
-    for (const TsPacket packet : ts_packets(rest)) {
-      if (const auto mark = ConnectionMark::parse(packet);
-          mark && mark->kind == ConnectionMark::Kind::kInputMissing)
-        lose(EventTime{mark->at.time_since_epoch() + label->clock_offset});
-    }
-    if (is_short) lose(reached);
-    return cuts;
+    return cut_log(data, *label, last, *log, is_short, losses);
   });
 }
 

@@ -78,9 +78,7 @@ Result<> publish(Follower& follower, Muxer& muxer, const std::string& who, Stage
     }
     holds_some = turn && write_settled(muxer, *turn, stage, last_due);
     if (!turn || holds_some) continue;
-    const bool has_ended = follower.has_ended();
-    if (has_ended) turn->note_goodbye();
-    if (has_ended || host_now() > given_up_at) turn.reset();
+    if (follower.has_ended() || host_now() > given_up_at) turn.reset();
   }
   return {};
 }

@@ -104,7 +104,6 @@ Farewell Session::finish(Instant now) {
                     }};
   turn_->expect_conversion();
   if (const Bytes rest = remuxer_.finish(); !rest.empty()) turn_->write(rest);
-  if (!has_failed_) turn_->note_goodbye();
   if (const Bytes opus = remuxer_.unconverted(); remuxer_.is_converting() || !opus.empty())
     turn_->lose(fmt::format("the last audio of {}, since FFmpeg did not convert it in time{}", who_,
                             set_aside(opus, turn_->plan())));
