@@ -114,12 +114,7 @@ void RollingLog::run(const std::stop_token& stop) {
     const std::uint64_t due = ends.front();
     std::shift_left(ends.begin(), ends.end(), 1);
     ends.back() = end;
-    const bool is_retry = !pending_.empty();
-    has_gap_ ? pending_.clear() : void(pending_.insert(pending_.end(), bytes.begin(), bytes.end()));
-    const Result<> outcome =
-        (has_gap_ ? fail("the disk is {} MB behind", kMostUnwrittenBytes >> 20) : write(end, is_retry))
-            .and_then([&] { return tail.empty() ? Result<>{} : replace_tail(tail); })
-            .and_then([&] { return taken < end || !tail.empty() ? sync() : Result<>{}; });
+    const Result<> outcome = store(bytes, tail, end, taken < end);
     if (outcome) logged = end;
     if (!outcome && on_failure_) std::exchange(on_failure_, nullptr)(outcome.error());
     if (!untaken) continue;
@@ -127,6 +122,18 @@ void RollingLog::run(const std::stop_token& stop) {
     // A backlog has no other copy, so it waits for room.
     outcome || !shortfall_.empty() || (taken < end && !has_gap_) ? remove_taken(taken) : begin_anew();
   }
+}
+
+Result<> RollingLog::store(ByteView bytes, ByteView tail, std::uint64_t end, bool is_awaited) {
+  if (has_gap_) {
+    pending_.clear();
+    return fail("the disk is {} MB behind", kMostUnwrittenBytes >> 20);
+  }
+  const bool is_retry = !pending_.empty();
+  pending_.insert(pending_.end(), bytes.begin(), bytes.end());
+  return write(end, is_retry)
+      .and_then([&] { return tail.empty() ? Result<>{} : replace_tail(tail); })
+      .and_then([&] { return is_awaited || !tail.empty() ? sync() : Result<>{}; });
 }
 
 Result<> RollingLog::write(std::uint64_t end, bool is_retry) {

@@ -47,6 +47,7 @@ class RollingLog {
   };
 
   void run(const std::stop_token& stop);
+  Result<> store(ByteView bytes, ByteView tail, std::uint64_t end, bool is_awaited);
   Result<> write(std::uint64_t end, bool is_retry);
   Result<> replace_tail(ByteView bytes);
   [[nodiscard]] Path next_path() const;
