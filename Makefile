@@ -68,6 +68,7 @@ sanitized-tests: wasm
 
 # Every test under the sanitizers, the long ones too. Run it before a release.
 sanitize: sanitized-tests
+	@tools/npm-install tests/product $(BUILD)-sanitize/product > /dev/null
 	$(CTEST) $(BUILD)-sanitize -LE realtime
 	$(call REALTIME,$(BUILD)-sanitize)
 

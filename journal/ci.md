@@ -154,3 +154,18 @@ In `ingest`, viewers had skipped segments that they had decoded in time, after s
 
 With five slots, and the five tests of an unbroken ladder alone, all 960 passed in one pass of 1,019 s. Before it, a cold `.ci/run` on the same programs, with up to half of the CPU stolen, took 36 minutes for all that comes first.
 It failed only by one story's limit on wall time ([changed-tests-9.md](changed-tests-9.md)). Three passes in a row were not made.
+
+## Cores of their own
+
+With five slots, `carry_peers` then failed in CI, beside sanitized servers in its pool. A review traced most such failures to the product, but crowding decided whether a run showed them.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| A browser's cores | Two or three of five slots in eight cores; four cores alone; eight alone | Eight alone, also for shaped lines and real meshes. Four would save about five minutes, but are no more than a script's peak, and could not be tried on a quiet machine. |
+| Other real-time tests | | Two of eight slots, and four for heavy or sanitized scripts. None has less than before. |
+| The five tests of an unbroken ladder | Alone on the machine; alone in a pool | A pool. With them, at most four browser tests run at once. |
+| Ports | One loopback for the C++ tests | A network for each real-time test. All 425 that are no scripts passed so. `past.*` and `lab.Tunnel` have real threads and sockets, and are now among them. |
+| The disk | | The tests that meet a real fsync run one after another. |
+| A stage that fails | Stop; go on | Go on, so that one run shows every fault. |
+
+[The fuzzers](fuzzing.md) now make a search that can be run beforehand. Not built: pinned browsers, since Debian keeps only its latest; and builds, simulations and virtual tests in turn.

@@ -51,9 +51,6 @@ foreach(test IN LISTS tests)
   if(cores)
     set(labels realtime)
     set_tests_properties("${test}" PROPERTIES PROCESSORS ${cores} RESOURCE_GROUPS pools:${cores})
-  else()
-    # Only against a hang: beside the compilers, a test can take ten times as long as alone.
-    set_tests_properties("${test}" PROPERTIES TIMEOUT 2400)
   endif()
 
   # The widest start first, and the longest among equals.
@@ -66,9 +63,9 @@ foreach(test IN LISTS tests)
     endif()
     set_tests_properties("${test}" PROPERTIES COST ${cost})
   elseif(name MATCHES "${longest_stories}|^stories.shuffle|FullEdge")
-    set_tests_properties("${test}" PROPERTIES COST 30)
+    set_tests_properties("${test}" PROPERTIES COST 30 TIMEOUT 2400)  # Minutes alone, and they run beside compilers.
   elseif(name MATCHES "^stories\\.|^standby.Failover")
-    set_tests_properties("${test}" PROPERTIES COST 10)
+    set_tests_properties("${test}" PROPERTIES COST 10 TIMEOUT 1200)
   endif()
 
   # CI keeps folders in memory. These meet a real fsync, one after another, so they begin at once.

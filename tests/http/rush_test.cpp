@@ -12,7 +12,14 @@
 namespace mixcast::http {
 namespace {
 
-class Rush : public ::testing::Test {
+struct Size {
+  int max_connections = 0;
+  int max_waiting = 0;
+  int many = 0;  // Of callers.
+  int too_many = 0;
+};
+
+class Rush : public ::testing::TestWithParam<Size> {
  protected:
   Rush() { claim_open_files(); }
 
@@ -59,21 +66,27 @@ class Rush : public ::testing::Test {
       *Server::start(Address::loopback(0), [](const Request&) { return Response{.status = 503}; },
                      {.is_public = true,
                       .certificate = *lab::make_certificate(scratch_ / ""),
-                      .max_connections = 1000,
-                      .max_waiting = 3000});
+                      .max_connections = GetParam().max_connections,
+                      .max_waiting = GetParam().max_waiting});
 };
 
-TEST_F(Rush, TheLastOfManyCallersGetsItsAnswer) {
-  EXPECT_EQ(ask(call_at_once(2500, 1).back()), "HTTP/1.1 503 X25519");
+TEST_P(Rush, TheLastOfManyCallersGetsItsAnswer) {
+  EXPECT_EQ(ask(call_at_once(GetParam().many, 1).back()), "HTTP/1.1 503 X25519");
 }
 
-TEST_F(Rush, ASiteThatFillsTheLobbyKeepsNoOtherOut) {
-  EXPECT_EQ(ask(call_at_once(3100, 2).back()), "HTTP/1.1 503 X25519");
+TEST_P(Rush, ASiteThatFillsTheLobbyKeepsNoOtherOut) {
+  EXPECT_EQ(ask(call_at_once(GetParam().too_many, 2).back()), "HTTP/1.1 503 X25519");
 }
 
-TEST_F(Rush, AClientCannotChooseACostlyCurve) {
+TEST_P(Rush, AClientCannotChooseACostlyCurve) {
   EXPECT_EQ(ask(call(1), "P-521:P-384:P-256"), "HTTP/1.1 503 prime256v1");
 }
+
+INSTANTIATE_TEST_SUITE_P(Sized, Rush,
+                         ::testing::Values(Size{4000, 0, 800, 2100}, Size{1000, 3000, 2500, 3100}),
+                         [](const auto& size) {
+                           return size.param.max_waiting > 0 ? "lobby_of_its_own" : "lobby_by_connections";
+                         });
 
 }  // namespace
 }  // namespace mixcast::http
