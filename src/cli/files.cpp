@@ -5,8 +5,7 @@
 #include "base/crypto/hex.h"
 #include "cli/command.h"
 #include "cli/settings.h"
-#include "media/latest_tables.h"
-#include "media/rung_label.h"
+#include "media/cargo.h"
 #include "origin/archive/kept/files.h"
 #include "origin/archive/kept/input_log.h"
 #include "origin/archive/key_file.h"
@@ -111,10 +110,10 @@ Result<> print_takes(const Path& folder) {
 // What is meant for a player would show only gray pictures.
 StreamPlayer refusing_carried(const StreamPlayer& play) {
   return [play](const SegmentVisitor& visit) {
-    LatestTables first;
+    LatestTables latest;
     return play([&](const Segment& segment) -> Result<> {
-      if (!first.tables().complete()) first.observe(segment.media);
-      if (!is_labelled_as(Rungs::kCarried, first.tables().videos())) return visit(segment);
+      latest.observe(segment.media);
+      if (!segment.keyframe || !cargo::is_in(segment.media, latest.tables())) return visit(segment);
       return fail(
           "this event was carried (--carry), so no player can play its archive; record at your packager. "
           "Without --out and --site, stdout gets the carried form");

@@ -11,10 +11,11 @@ namespace {
 // A failover goes on with the next picture, or at least with the next keyframe.
 constexpr Duration kBreak = 1s;
 constexpr std::size_t kHashBytes = 32;
+constexpr std::array<std::uint8_t, 4> kStart{0, 0, 1, kNalHeader};
 
 // Without the bytes that keep start codes out of it.
 Bytes cargo_of(ByteView picture) {
-  const auto header = std::ranges::search(picture, std::array<std::uint8_t, 4>{0, 0, 1, kNalHeader});
+  const auto header = std::ranges::search(picture, kStart);
   Bytes body;
   for (int zeros = 0; const std::uint8_t byte : ByteView{header.end(), picture.end()}) {
     if (zeros < 2 || byte != 3) body.push_back(byte);
@@ -25,9 +26,25 @@ Bytes cargo_of(ByteView picture) {
 
 }  // namespace
 
+bool is_in(ByteView media, const ProgramTables& tables) {
+  const ElementaryStream* video = tables.first(ElementaryStream::Kind::kVideo);
+  if (video == nullptr || video->syntax() != ElementaryStream::Syntax::kH264) return false;
+  Bytes pictures;
+  for (const TsPacket packet : ts_packets(media)) {
+    if (packet.pid() == video->pid)
+      std::ranges::copy(packet.elementary_bytes(), std::back_inserter(pictures));
+  }
+  const Bytes body = cargo_of(pictures);
+  Reader reader{body};
+  return reader.u8() == kRung && reader.u32() == 1 && reader.ok();
+}
+
 void Inventory::add(const Segment& segment) {
-  if (!tables_.tables().complete()) tables_.observe(segment.media);
-  if (!is_carried()) return;
+  tables_.observe(segment.media);
+  const bool carried = is_carried();
+  if (tables_.tables().complete() && (kinds_.empty() || kinds_.rbegin()->second != carried))
+    kinds_[segment.born] = carried;
+  if (!carried) return;
   if (!born_ || segment.born - *born_ > kBreak) {
     std::erase_if(open_, [](const auto& each) { return !each.second.is_owed; });
     pictures_.clear();
@@ -42,6 +59,11 @@ void Inventory::add(const Segment& segment) {
 }
 
 bool Inventory::is_carried() const { return is_labelled_as(Rungs::kCarried, tables_.tables().videos()); }
+
+bool Inventory::was_carried(EventTime born) const {
+  const auto next = kinds_.upper_bound(born);
+  return !kinds_.empty() && (next == kinds_.begin() ? next : std::prev(next))->second;
+}
 
 std::vector<Inventory::Lack> Inventory::incomplete() const {
   std::vector<Lack> lacks;

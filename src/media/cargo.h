@@ -14,6 +14,9 @@ enum Record : std::uint8_t { kRung = 1, kNotice = 2, kPart = 3, kPlace = 4 };
 inline constexpr std::uint8_t kNalHeader = 0x18;
 inline constexpr std::size_t kIdBytes = 8;
 
+// Whether that keyframe's segment has cargo. Older archives have no label that says so.
+[[nodiscard]] bool is_in(ByteView media, const ProgramTables& tables);
+
 // Checks each segment of a carried stream against the hash in its notice.
 //
 // Only what the stream has gone past is owed. One that was under way at its beginning, at its end or at a
@@ -25,9 +28,10 @@ class Inventory {
     EventTime born;    // Of its notice.
   };
 
-  // Any other stream is read only as far as its first tables.
+  // Of any other stream, only the tables are read. One archive may have events of both kinds.
   void add(const Segment& segment);
   [[nodiscard]] bool is_carried() const;
+  [[nodiscard]] bool was_carried(EventTime born) const;
   [[nodiscard]] std::vector<Lack> incomplete() const;
 
  private:
@@ -46,7 +50,8 @@ class Inventory {
   void read_part(ByteView record);
 
   LatestTables tables_;
-  std::map<int, Bytes> pictures_;  // By PID, each as far as it has come.
+  std::map<EventTime, bool> kinds_;  // Whether the stream is carried from that birth on.
+  std::map<int, Bytes> pictures_;    // By PID, each as far as it has come.
   std::optional<EventTime> born_;
   bool is_first_picture_ = true;        // Since the last break.
   std::map<std::string, Parcel> open_;  // By id, as the next.

@@ -59,6 +59,10 @@ std::vector<std::string> labelled_rungs(std::span<const ElementaryStream> videos
 }
 
 bool is_labelled_as(Rungs rungs, std::span<const ElementaryStream> videos) {
+  // Older archives have a packager's rungs under the transcoder's label. But that never labels its source.
+  const bool is_old =
+      !videos.empty() && !names_in(videos[0].descriptors, magic_of(Rungs::kTranscoded)).empty();
+  if (is_old) return rungs == Rungs::kReceived && !names_of(Rungs::kTranscoded, videos).empty();
   return !names_of(rungs, videos).empty();
 }
 

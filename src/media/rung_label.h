@@ -8,7 +8,7 @@
 // served with the video. The *label* is a private descriptor in the PMT entry of any video track: the tag
 // 0xe4, "mxrg", and the names of all video tracks in the tables' order, with a space between two. It has
 // "mxrn" instead if the rungs are a packager's, and only their names are ours, or "mxrc" if they carry its
-// files.
+// files. "mxrg" on the first video is an older archive's "mxrn".
 namespace mixcast {
 
 enum class Rungs : std::uint8_t { kTranscoded, kReceived, kCarried };

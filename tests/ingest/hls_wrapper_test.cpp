@@ -59,6 +59,14 @@ TEST(Carrying, AFailoverLosesNothingThoughTheStandbyFetchesSooner) {
   }
 }
 
+TEST(Carrying, AKeyframeShowsItsCargoWhateverTheLabelSays) {
+  const Bytes keyframe = carry(0ms).front().media;
+  LatestTables latest;
+  latest.observe(keyframe);
+  EXPECT_TRUE(cargo::is_in(keyframe, latest.tables()));
+  EXPECT_FALSE(cargo::is_in({}, latest.tables()));
+}
+
 TEST(Carrying, WhatAFailoverHasLeftOutIsNamed) {
   using Names = std::vector<std::string>;
   EXPECT_EQ(lacks_of(carry(200ms), carry(120ms), 120), (Names{"2.ts of track 0", "2.ts of track 1"}));

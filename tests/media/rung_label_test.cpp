@@ -18,5 +18,15 @@ TEST(RungLabel, OneThatDoesNotFitCountsAsNone) {
     EXPECT_EQ(read_back(names), Names{});
 }
 
+TEST(RungLabel, OnlyALadderWhoseSourceHasNoneIsTranscoded) {
+  const Bytes label = rung_label(std::vector<std::string>{"180p", "90p"});
+  const std::vector<ElementaryStream> transcoded{{256, 0x1b}, {257, 0x1b, label}};
+  const std::vector<ElementaryStream> stored_earlier{{256, 0x1b, label}, {257, 0x1b, label}};
+  EXPECT_TRUE(is_labelled_as(Rungs::kTranscoded, transcoded));
+  EXPECT_FALSE(is_labelled_as(Rungs::kReceived, transcoded));
+  EXPECT_FALSE(is_labelled_as(Rungs::kTranscoded, stored_earlier));
+  EXPECT_TRUE(is_labelled_as(Rungs::kReceived, stored_earlier));
+}
+
 }  // namespace
 }  // namespace mixcast

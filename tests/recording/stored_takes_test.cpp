@@ -58,6 +58,17 @@ TEST_F(StoredTakes, WhatNoLogHasIsAHole) {
   EXPECT_THAT(takes[1].holes(), ::testing::ElementsAre(::testing::HasSubstr("bytes are missing")));
 }
 
+TEST_F(StoredTakes, ABeginningThatIsGoneIsAHoleUnlessItWasPruned) {
+  last = 1000;
+  publish(cuts_of(show, TakeId{0xa}, 100, 200));
+  for (const bool was_pruned : {false, true}) {
+    ASSERT_TRUE(!was_pruned || write_note(folder, NoteKind::kFloor, 1000));
+    StoredTake take = StoredTake::list(folder).at(0);
+    EXPECT_TRUE(played(take) == show.frames(100, 200));
+    EXPECT_EQ(take.holes().empty(), was_pruned);
+  }
+}
+
 TEST_F(StoredTakes, ACopyThatLacksItsLastChunkHasAHoleInThatTakeAlone) {
   record(140);
   ASSERT_TRUE(write_note(folder, NoteKind::kEnd, last + 50));

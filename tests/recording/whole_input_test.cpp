@@ -272,13 +272,12 @@ TEST_F(WholeInput, AnExportNamesABlindStartUntilThePartnersHaveMet) {
   stand_by();
   end_at(2000);
   const SegmentId began = kShowBegins.time_since_epoch() / 1ms;
-  const auto names_it = Contains(HasSubstr("etcd had no record"));
   ASSERT_TRUE(write_note(folder, NoteKind::kBlind, began));
-  EXPECT_THAT(Recording::open(folder)->remarks(), names_it);
+  EXPECT_TRUE(Recording::open(folder)->unheard());
   EXPECT_THAT(holes({}), Contains(HasSubstr("before this begins")));
   ASSERT_TRUE(write_note(folder, NoteKind::kMet, began));
   EXPECT_THAT(holes({}), IsEmpty());
-  EXPECT_THAT(Recording::open(folder)->remarks(), ::testing::Not(names_it));
+  EXPECT_FALSE(Recording::open(folder)->unheard());
 }
 
 TEST_F(WholeInput, ALostFileFailsTheExportOnlyWhereTheSegmentsHaveAGap) {

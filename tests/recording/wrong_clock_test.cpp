@@ -17,6 +17,9 @@ class WrongClock : public Kept {
   SegmentId publish(const Footage& input, int from, int to, SegmentId previous, Duration error = {}) {
     auto segments = numbered(input.cuts(input.starts[from], input.starts[to], error), ++term, previous);
     if (previous != 0) segments.front().joint = Joint::kLoose;
+    for (Segment& each : segments) {
+      if (event) each.run = {segments.front().id, term, *event};
+    }
     EXPECT_TRUE(Archive::open(folder, disk)->commit(segments));
     last = segments.back().id;
     return segments.front().id;
@@ -29,6 +32,7 @@ class WrongClock : public Kept {
     publish(show, 0, 600, fork, apart);
   }
 
+  std::optional<EventId> event;
   Footage before = film({.encoder = 2}, 50);
 };
 
@@ -49,6 +53,13 @@ TEST_F(WrongClock, TheNextDayItIsAnotherEvent) {
   show_on_both(24h);
   EXPECT_TRUE(exports(show.stream, {.event = "last"}));
   EXPECT_THAT(holes({}), IsEmpty());
+}
+
+TEST_F(WrongClock, InsideOneEventOfTheApiNoErrorIsTooLarge) {
+  event = with_number({1, 7}, 1);
+  show_on_both(24h);
+  ASSERT_TRUE(exports(join({before.stream, show.stream, show.stream}), {.event = "1"}));
+  EXPECT_THAT(holes({.event = "1"}), ElementsAre(HasSubstr("clock was wrong")));
 }
 
 // These are the very bytes of a second showing.

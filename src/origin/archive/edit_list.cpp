@@ -68,6 +68,22 @@ bool may_be_torn(const Moment& moment) {
   return !next.best().picture->keyframe && std::ranges::none_of(moment.versions, leads_on);
 }
 
+bool is_first(const Version& version) { return version.picture == version.take().pictures.data(); }
+
+// 0 if only spares have it.
+SegmentId first_segment_of(const Version& version) {
+  for (const Piece& piece : version.take().pieces_between(version.picture->begin, version.picture->end)) {
+    if (piece.log->published()) return piece.clip.segment;
+  }
+  return 0;
+}
+
+// Of a server with partners.
+bool has_early_sound(const joiner::Take& take) {
+  const Piece& first = take.pieces.front();
+  return take.lead_in > 0 && first.clip.keyframe && !first.log->published() && !first.log->is_lone_spare();
+}
+
 // Turns a sequence of moments into clips.
 class Draft {
  public:
@@ -75,6 +91,7 @@ class Draft {
 
   EditList write(const joiner::Borders& borders) {
     const joiner::Sequence sequence = joiner::sequence_of(order_, borders);
+    ends_ = borders.ends;
     list_.guesses = sequence.guesses;
     list_.skew = scenes_.skew();
     std::ranges::copy(scenes_.guesses(), std::back_inserter(list_.guesses));
@@ -92,29 +109,53 @@ class Draft {
     const Version& best = moment.best();
     const Picture& picture = *best.picture;
     const bool is_next = last_ != nullptr && last_ + 1 == &moment && last_->goes_on;
-    const bool is_first = &picture == best.take().pictures.data();
     if (!is_next && !follows_at_once(moment)) list_.gaps.push_back(list_.clips.size());
     if (moment.elected().published()) published_ = &moment;
+    if (list_.opening == 0) list_.opening = first_segment_of(best.published() ? best : moment.elected());
     if (picture.lost_packets || may_be_torn(moment)) list_.input_gaps.push_back(best.piece().clip.born);
     const bool goes_on = published_ != nullptr && std::ranges::count(scenes_.strips_in(published_->scene()),
                                                                      &best.take(), &Strip::take) > 0;
     const bool is_smooth = is_next && moment.goes_on && end_.take == &best.take() &&
                            picture.lacks_audio == last_->best().picture->lacks_audio;
-    const bool skips_lead_in = is_first && (is_next || may_repeat_early_sound(best.take()));
-    copy({&best.take(), picture.begin + (skips_lead_in ? best.take().lead_in : 0)}, picture.end, goes_on);
-    if (!is_smooth && last_clip_ != nullptr) add_parallels(moment);
+    const joiner::Take* early = is_next ? nullptr : longest_early_sound(moment);
+    if (early != nullptr && early != &best.take())
+      copy({early, early->begin()}, early->begin() + early->lead_in, goes_on);
+    const std::int64_t skipped = is_first(best) && early != &best.take() ? best.take().lead_in : 0;
+    copy({&best.take(), picture.begin + skipped}, picture.end, goes_on);
+    if (!is_smooth && last_clip_ != nullptr) add_parallels(moment, skipped > 0 && !is_next);
     last_ = &moment;
   }
 
-  // Sound from before a take's first keyframe may be in what the partner read just before.
-  [[nodiscard]] bool may_repeat_early_sound(const joiner::Take& take) const {
-    const Piece& first = take.pieces.front();
-    return last_ != nullptr && first.clip.keyframe && !first.log->published() &&
-           !first.log->is_lone_spare() && first.clip.born.time_since_epoch() - last_->born() < kUsualSkew;
+  // The take whose sound from before its first keyframe leads up to that moment, or null.
+  [[nodiscard]] const joiner::Take* longest_early_sound(const Moment& moment) {
+    constexpr std::int64_t kTables = 4 * kTsPacketBytes;
+    const Version& best = moment.best();
+    if (!is_first(best) || may_repeat_early_sound(moment, best.take())) return nullptr;
+    const joiner::Take* longest = &best.take();
+    for (const Version& each : moment.versions) {
+      const joiner::Take& take = each.take();
+      if (is_first(each) && has_early_sound(take) && each.strip->proof == best.strip->proof &&
+          take.lead_in > longest->lead_in + kTables && !may_repeat_early_sound(moment, take))
+        longest = &take;
+    }
+    return longest;
   }
 
-  // Its own take is among them, since a seam's cut may have left out some of that.
-  void add_parallels(const Moment& moment) {
+  // It may be in what the partner read just before. Then the patcher takes only the frames that are new.
+  [[nodiscard]] bool may_repeat_early_sound(const Moment& moment, const joiner::Take& take) {
+    if (last_ == nullptr || !has_early_sound(take)) return false;
+    const auto pause = take.pictures.front().born - last_->born();
+    const auto ticks = order_.step(*last_, moment);
+    const bool is_next_event =
+        ends_.upper_bound(EventTime{last_->born()}) != ends_.upper_bound(EventTime{moment.born()});
+    const Duration lateness = ticks ? pause - joiner::duration_of(*ticks) : scenes_.skew();
+    return take.pieces.front().clip.born.time_since_epoch() - last_->born() <
+           kUsualSkew + (is_next_event ? 0s : std::max<Duration>(lateness, 0s));
+  }
+
+  // Its own take is among them, since a seam's cut may have left out some of that. Without another, it counts
+  // only if its early sound has been left out.
+  void add_parallels(const Moment& moment, bool lacks_early_sound) {
     constexpr std::int64_t kFurthest = 3 * kTsTicksPerSecond;
     const Strip& own = *moment.best().strip;
     std::vector<std::pair<const Strip*, const Picture*>> nearest;
@@ -126,9 +167,10 @@ class Draft {
           dts <= picture.dts + kFurthest)
         nearest.emplace_back(strip, &picture);
     }
-    if (std::ranges::all_of(nearest, [&](const auto& each) { return each.first->take == own.take; })) return;
+    const auto is_own = [&](const auto& each) { return each.first->take == own.take; };
+    if (!lacks_early_sound && std::ranges::all_of(nearest, is_own)) return;
     // The others then have the last word on its strays.
-    std::ranges::stable_partition(nearest, [&](const auto& each) { return each.first->take == own.take; });
+    std::ranges::stable_partition(nearest, is_own);
     for (const auto& [strip, picture] : nearest) {
       const Spot spot{strip->take, picture->end};
       const std::size_t before = spot.take->pictures_before(spot.position);
@@ -214,6 +256,14 @@ class Draft {
     return scenes_.strip_of(around(fork).front()).proof == scenes_.strip_of(around(start).back()).proof;
   }
 
+  // A spare may stand in for a segment too, as for a picture that a prune has torn. That is no second copy.
+  [[nodiscard]] bool has_other_run(const Log& run, EventTime born) const {
+    return std::ranges::any_of(takes_.runs(), [&](const Log& other) {
+      return &other != &run && other.clips.front().born - kMostSkew <= born &&
+             born <= other.clips.back().born + kMostSkew;
+    });
+  }
+
   void find_replaced() {
     std::vector<SegmentId> used;
     for (const Clip& clip : list_.clips) used.push_back(clip.segment);
@@ -221,7 +271,7 @@ class Draft {
     std::vector<SegmentRange>& ranges = list_.replaced;
     for (const Log& run : takes_.runs()) {
       for (const Clip& each : run.clips) {
-        if (std::ranges::binary_search(used, each.segment)) continue;
+        if (std::ranges::binary_search(used, each.segment) || !has_other_run(run, each.born)) continue;
         if (ranges.empty() || ranges.back().last + 1 != each.segment) ranges.push_back({each.segment});
         ranges.back().last = each.segment;
       }
@@ -231,6 +281,7 @@ class Draft {
   joiner::Takes takes_;
   joiner::Scenes scenes_;
   joiner::Order order_;
+  std::set<EventTime> ends_;
   EditList list_;
   const Moment* last_ = nullptr;
   const Moment* published_ = nullptr;  // The last one that a run has.

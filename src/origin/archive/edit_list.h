@@ -41,6 +41,7 @@ struct EditList {
   std::vector<joiner::Repeat> repeats;
   std::vector<SegmentRange> replaced;  // Stored, but in no clip.
   std::vector<EventTime> input_gaps;   // Where video was lost on its way, and no other take has it.
+  SegmentId opening = 0;               // The first that the list has, or lets a spare stand in for.
   Duration skew{};                     // The most by which two inputs are seen to be apart.
 };
 

@@ -43,7 +43,24 @@ class Lister {
     }
     const bool runs_on = fill.goes_on && !events_.empty() && events_.back().ended() &&
                          !catalog_.reopened_between(events_.back().began(), fill.clip.born);
-    if (is_tail(fill.clip.born, next) || (!runs_on && begin(fill.clip))) add(fill.clip, end);
+    if (is_tail(date_of(fill), next) || (!runs_on && begin(fill.clip))) add(fill.clip, end);
+  }
+
+  // A standby may date its last input just after the primary's End. If the published stream had stopped
+  // before, and the standby's stops too, that input is the event's.
+  [[nodiscard]] EventTime date_of(const Fill& fill) const {
+    const EventTime born = fill.clip.born;
+    if (!fill.goes_on || at_.clip == 0) return born;
+    const EventTime published = list_.clips[at_.clip - 1].born;
+    const auto end = catalog_.times_of_ends().lower_bound(published);
+    if (end == catalog_.times_of_ends().end() || born < *end || born > *end + kDatingDoubt) return born;
+    const auto fills = std::ranges::equal_range(list_.fills, at_.clip, {}, &Fill::before_clip);
+    const auto runs_on = [&](const Fill& each) {
+      return each.clip.stretch == fill.clip.stretch && each.clip.born > *end + kDatingDoubt;
+    };
+    const bool is_tail_of_standby = *end - published > 2 * kUsualSkew && fills.front().clip.born < *end &&
+                                    std::ranges::none_of(fills, runs_on);
+    return is_tail_of_standby ? *end - 1ms : born;
   }
 
   [[nodiscard]] bool goes_on_with(const Clip* clip) const {

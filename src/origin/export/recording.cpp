@@ -9,6 +9,7 @@
 #include "origin/export/ledger_words.h"
 #include "origin/export/recording_name.h"
 #include "origin/export/spare_losses.h"
+#include "origin/export/switch_points.h"
 
 namespace mixcast {
 namespace {
@@ -97,9 +98,9 @@ void drop_spares_of_lost_beginning(EditList& list, const std::map<std::size_t, H
 }
 
 // A seam that an End parts from the export is no part of it.
-std::set<std::string> name_guesses(const EditList& list, std::span<const Clip> clips,
-                                   std::span<const Clip> playlist, const Catalog& catalog) {
-  std::set<std::string> named;
+std::map<std::string, Guess> name_guesses(const EditList& list, std::span<const Clip> clips,
+                                          std::span<const Clip> playlist, const Catalog& catalog) {
+  std::map<std::string, Guess> named;
   const EventTime last_born = playlist.back().born;
   for (const auto [from, to] : list.guesses) {
     const bool follows_end = from >= last_born - 2 * kUsualSkew && to > last_born &&
@@ -107,17 +108,18 @@ std::set<std::string> name_guesses(const EditList& list, std::span<const Clip> c
     if (follows_end || catalog.ended_between(to, playlist.front().born) ||
         to + kMostSkew < clips.front().born || from - kMostSkew > clips.back().born)
       continue;
-    named.insert(
+    named.emplace(
         fmt::format("from {} to {} only the servers' clocks join two versions, so frames may be missing, "
                     "repeated or out of order",
-                    to_local_time(from), to_local_time(to)));
+                    to_local_time(from), to_local_time(to)),
+        Guess{from, to});
   }
   return named;
 }
 
-// An End between the two shows that the first was a rehearsal.
+// An End between the two shows that the first was a rehearsal. So does a night between two events.
 std::set<std::string> name_repeats(const EditList& list, std::span<const Clip> playlist,
-                                   const Catalog& catalog) {
+                                   std::span<const Event> events, const Catalog& catalog) {
   const auto plays = [&](EventTime born, std::size_t stretch) {
     return std::ranges::any_of(
         playlist, [&](const Clip& clip) { return clip.born == born && clip.stretch == stretch; });
@@ -125,7 +127,13 @@ std::set<std::string> name_repeats(const EditList& list, std::span<const Clip> p
   std::set<std::string> named;
   for (const auto& [born, stretch, twin_born] : list.repeats) {
     const auto [first, second] = std::minmax(born, twin_born);
-    if (plays(born, stretch) && plays(twin_born, 0) && !catalog.ended_between(first, second))
+    const bool is_another_day =
+        second - first >= kMostClockError &&
+        std::ranges::any_of(events, [span = std::minmax(born, twin_born)](const Event& each) {
+          return span.first < each.began() && each.began() <= span.second;
+        });
+    if (!is_another_day && plays(born, stretch) && plays(twin_born, 0) &&
+        !catalog.ended_between(first, second))
       named.insert(
           fmt::format("the video from {} comes again at {}: it was sent twice, or a server's clock was wrong",
                       to_local_time(first), to_local_time(second)));
@@ -190,7 +198,7 @@ Result<Recording> Recording::open(const Path& folder, const Excerpt& excerpt, co
   if (!name) return fail("{}", name.error());
   Excerpt named = excerpt;
   named.event = *name;
-  const auto range = named.find_in(list_events(list, asked), list);
+  const auto range = find_at_switch_points(named, list_events(list, asked), list, recording.reader_);
   if (!range) return fail("{}", range.error());
 
   recording.choose(list, *range);
@@ -308,14 +316,14 @@ Result<> Recording::judge(const Excerpt& excerpt, const EditList& list, const Cl
                       to_local_time(clip.born)));
   }
   if (!clips_.empty()) guesses_ = name_guesses(list, clips_, playlist_, catalog);
-  holes_.insert(guesses_.begin(), guesses_.end());
+  for (const auto& [words, guess] : guesses_) holes_.insert(words);
   if (!clips_.empty() && !excerpt.event.empty())
     std::ranges::copy(name_other_parts(clips_.front().segment, catalog), std::back_inserter(remarks_));
   if (!clips_.empty() && !excerpt.event.empty())
     holes_.merge(name_missed_end(folder_, clips_.front().segment, catalog));
   holes_.merge(name_old_keys(folder_, playlist_, catalog));
   holes_.merge(name_hot_copies(folder_, playlist_, catalog));
-  holes_.merge(name_repeats(list, playlist_, catalog));
+  holes_.merge(name_repeats(list, playlist_, events_, catalog));
   holes_.merge(name_losses(spare_losses_, list, range, catalog));
   return range.opening ? judge_opening(doubts, *range.opening, list, catalog) : Result<>{};
 }
@@ -400,6 +408,7 @@ Result<> Recording::play(const SegmentVisitor& visit, joiner::Stamps stamps) {
   const SegmentVisitor take = [&](const Segment& segment) { return carried.add(segment), visit(segment); };
   joiner::Stitcher stitcher{
       stamps, [&](const Clip& clip) { return reader_.read(clip).value_or(std::nullopt); }, take};
+  std::size_t stretch = 0;
   bool begun = false;  // What is pruned from the very beginning leaves no hole.
   for (std::size_t left = playlist_.size(); const Clip& clip : playlist_) {
     --left;
@@ -408,6 +417,8 @@ Result<> Recording::play(const SegmentVisitor& visit, joiner::Stamps stamps) {
       holes_.insert((clip.stretch != 0 ? "of the kept input, " : "") + content.error());
     } else if (*content) {
       begun = begun || clip.stretch == 0;
+      // Two processes' spares may have consecutive numbers, which would hide the break between them.
+      if (std::exchange(stretch, clip.stretch) != clip.stretch) (*content)->joint = Joint::kLoose;
       if (auto played = stitcher.add(clip, std::move(**content)); !played) return played;
     } else if (left < live_clips_) {
       break;
@@ -420,16 +431,17 @@ Result<> Recording::play(const SegmentVisitor& visit, joiner::Stamps stamps) {
   Result<> finished = stitcher.finish();
   input_gaps_.insert(stitcher.losses().begin(), stitcher.losses().end());
   // Each server spreads a site's segments over its own blank pictures, so a seam is judged by those segments.
-  if (carried.is_carried()) {
-    std::erase_if(holes_, [&](const std::string& hole) { return guesses_.contains(hole); });
-    for (const auto& [name, born] : carried.incomplete())
-      holes_.insert(fmt::format("the carried segment {}, from {}, is not whole", name, to_local_time(born)));
-    return finished;
+  for (const auto& [words, guess] : guesses_) {
+    if (carried.was_carried(guess.from) && carried.was_carried(guess.to)) holes_.erase(words);
   }
-  for (const EventTime born : stitcher.unproved())
+  for (const auto& [name, born] : carried.incomplete())
+    holes_.insert(fmt::format("the carried segment {}, from {}, is not whole", name, to_local_time(born)));
+  for (const EventTime born : stitcher.unproved()) {
+    if (carried.was_carried(born)) continue;
     holes_.insert(
         fmt::format("video or audio may be missing or repeated at {}, where the streams of two muxers meet",
                     to_local_time(born)));
+  }
   return finished;
 }
 

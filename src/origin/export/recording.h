@@ -72,7 +72,7 @@ class Recording {
   ClipReader reader_{folder_};
   std::vector<KeptLoss> spare_losses_;
   std::set<std::string> holes_;
-  std::set<std::string> guesses_;  // The holes that are only seams without a proof.
+  std::map<std::string, Guess> guesses_;  // The holes that are only seams without a proof.
   std::optional<std::string> open_end_;
   std::optional<std::string> unheard_;
   std::vector<std::string> remarks_;

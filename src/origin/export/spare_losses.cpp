@@ -13,7 +13,7 @@ constexpr std::size_t kMostNamed = 3;
 // The segment before the list's first, if this folder has had it, or else 0.
 SegmentId lost_before(const EditList& list, const Catalog& catalog) {
   if (list.clips.empty()) return 0;
-  const SegmentId first = list.clips.front().segment;
+  const SegmentId first = list.opening != 0 ? list.opening : list.clips.front().segment;
   const StoredRun& run = *catalog.run_below(first);
   if (first > run.first) return first - 1;
   return run.joint == Joint::kBeginsArchive ? 0 : run.previous;

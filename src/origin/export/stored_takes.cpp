@@ -1,5 +1,6 @@
 #include "origin/export/stored_takes.h"
 
+#include "media/skew.h"
 #include "origin/archive/kept/files.h"
 #include "origin/archive/notes.h"
 #include "origin/export/excerpt.h"
@@ -40,7 +41,10 @@ std::vector<StoredTake> StoredTake::list(const Path& folder) {
   });
   std::map<SegmentId, TakeId> stored;
   std::set<SegmentId> named;
+  EventTime pruned_until = EventTime::min();
   const Result<> read = read_archive(folder, [&](const Segment& segment) {
+    if (stored.empty() && notes && segment.previous != 0 && notes->is_pruned(segment.previous))
+      pruned_until = segment.born;
     if (!stored.empty() && !stored.contains(segment.previous)) named.insert(segment.previous);
     stored[segment.id] = segment.source.take;
     return add(segment, 0);
@@ -59,6 +63,7 @@ std::vector<StoredTake> StoredTake::list(const Path& folder) {
     if (const auto lost = notes ? lost_end_of(id, stored, named, *notes) : std::nullopt)
       take.holes_.insert(fmt::format("its end may be missing, as far as segment {}", *lost));
     std::ranges::stable_sort(take.parts_, {}, &Part::offset);
+    if (take.began() - kMostSkew <= pruned_until) take.begin_ = take.parts_.front().offset;
     takes.push_back(std::move(take));
   }
   std::ranges::stable_sort(takes, {}, &StoredTake::began);
@@ -66,7 +71,7 @@ std::vector<StoredTake> StoredTake::list(const Path& folder) {
 }
 
 Result<> StoredTake::play(const SegmentVisitor& visit) {
-  std::int64_t end = 0;
+  std::int64_t end = begin_;
   for (const Part& part : parts_) {
     if (part.end() <= end) continue;
     const std::size_t played = std::max<std::int64_t>(end - part.offset, 0);

@@ -34,6 +34,7 @@ class StoredTake {
 
   std::shared_ptr<ClipReader> reader_;
   TakeId id_{};
+  std::int64_t begin_ = 0;  // What lies before was pruned, which is no hole.
   std::vector<Part> parts_;
   std::set<std::string> holes_;
 };

@@ -63,7 +63,7 @@ void UnitQueue::read_first_segments() {
 void UnitQueue::read(const Segment& segment) {
   born_ = segment.born;
   follows_seam_ |= segment.joint == Joint::kExact;
-  if (segment.id != std::exchange(last_id_, segment.id) + 1) {
+  if (segment.id != std::exchange(last_id_, segment.id) + 1 || segment.joint == Joint::kLoose) {
     for (auto& [pid, track] : tracks_) track.unbroken = false;
   }
   for (const TsPacket packet : ts_packets(segment.media)) read(packet);

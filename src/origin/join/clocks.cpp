@@ -57,7 +57,7 @@ class RunClocks {
     if (is_soon && (is_at_once || ran_at_fork)) return true;
     if (is_soon || (ran_at_fork && picture.born < run.pictures.front().born + kMostSkew)) {
       doubt(twin, picture);
-    } else if (error < kMostClockError && picture.born < run.pictures.front().born + kMostSkew) {
+    } else if (picture.born < run.pictures.front().born + kMostSkew) {
       doubts_.repeats.push_back({EventTime{picture.born}, 0, EventTime{twin.born}});
     }
     return false;
@@ -97,9 +97,7 @@ std::vector<Repeat> repeats_in_spares(std::span<const Log> logs) {
       const Duration error = std::chrono::abs(twins->second.front() - picture.born);
       // A picture that recurs proves no error.
       if (error <= kMostSkew || twins->second.size() > 1) on_time.insert(take);
-      if (error < kMostClockError)
-        found.try_emplace(take,
-                          Repeat{EventTime{picture.born}, log.stretch, EventTime{twins->second.front()}});
+      found.try_emplace(take, Repeat{EventTime{picture.born}, log.stretch, EventTime{twins->second.front()}});
     }
   }
   for (const TakeId take : on_time) found.erase(take);

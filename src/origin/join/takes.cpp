@@ -79,6 +79,18 @@ std::vector<Picture> pictures_of(std::span<const Log* const> logs) {
   return pictures;
 }
 
+// The tables that lead a spare's early sound pass for its first picture's. That one has a cut of its own.
+std::int64_t start_of_pictures(const Take& take) {
+  if (take.pictures.empty()) return take.pieces.back().end();
+  const Picture& first = take.pictures.front();
+  if (take.pieces.front().log->published()) return first.begin;
+  std::int64_t start = first.begin;
+  for (const Piece& piece : take.pieces_between(first.begin, first.video_begin + 1)) {
+    if (piece.clip.keyframe) start = piece.position;
+  }
+  return start;
+}
+
 }  // namespace
 
 const Piece& Take::piece_at(std::int64_t position) const {
@@ -129,7 +141,7 @@ void Takes::add_take(std::span<const Log* const> logs) {
 
 void Takes::cover_start(Take& take) const {
   const Piece& first = take.pieces.front();
-  const std::int64_t end = take.pictures.empty() ? take.pieces.back().end() : take.pictures.front().begin;
+  const std::int64_t end = start_of_pictures(take);
   if (end == take.begin()) return;
   const Spot fork = first.log->published() && !first.clip.keyframe ? end_of(first.log->previous) : Spot{};
   if (const std::size_t before = fork.take != nullptr ? fork.take->pictures_before(fork.position) : 0) {
