@@ -161,7 +161,7 @@ TEST(KnownIssue, ASuccessorThatIsRestartedAfterTheShowDoubtsAnOriginThatIsDead) 
   outlive_a(show);
   restart_b(show);
   end_on_b(show, true);
-  known_issue([&] { EXPECT_TRUE(is_proved(show.machine(kB).disk)); });
+  known_issue([&] { EXPECT_FALSE(has_holes(show.machine(kB).disk)); });
 }
 
 // Nothing tells it from an origin that is cut off, gets the show first, and is ordered on.
@@ -182,7 +182,7 @@ TEST(KnownIssue, AnOriginThatDiesBeforeTheShowIsDoubted) {
   end_on_b(show, true);
   const Disk& disk = show.machine(kB).disk;
   ASSERT_FALSE(disk.segments.empty());
-  known_issue([&] { EXPECT_TRUE(is_proved(disk)); });
+  known_issue([&] { EXPECT_FALSE(has_holes(disk)); });
 }
 
 // Nothing tells it from an origin that dies just as the input of both ends.

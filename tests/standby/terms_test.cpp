@@ -203,7 +203,7 @@ TEST(KnownIssue, ATryWithOneServerAndNoInputLeavesADoubtInNewFolders) {
   show.machine(kA).unfed = 0;
   start_both(show);
   ASSERT_FALSE(show.machine(kB).disk.segments.empty());
-  known_issue([&] { EXPECT_TRUE(is_proved(show.machine(kB).disk)); });
+  known_issue([&] { EXPECT_FALSE(has_holes(show.machine(kB).disk)); });
 }
 
 TEST(Terms, AnEmptyDiskThatMeetsAWipedEtcdAndNobodyElseDoesNotVouch) {
@@ -281,7 +281,8 @@ TEST(Terms, AnEndWaitsForAReplacedOriginThatWasOrderedOn) {
   order_on_unseen(show);
   show.machine(kB).unfed = 1;
   show.run_for(8s);
-  EXPECT_TRUE(doubts_after_end(show, kB) || awaits_partner(show.machine(kB).disk));
+  EXPECT_FALSE(doubts_after_end(show, kB));
+  EXPECT_TRUE(awaits_partner(show.machine(kB).disk));
 }
 
 // Nothing tells it from an origin that is cut off, and has that input.
