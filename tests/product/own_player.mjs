@@ -49,14 +49,12 @@ const PROLOGUE = `
   const note = (url, range, data) => crypto.subtle.digest("SHA-256", data).then((hash) => seen.segments.push({ url, range, hash: new Uint8Array(hash).toHex() }));
   // Players step over a gap of 0.2 s, as at the ends of an ad.
   const aheadS = ({ buffered, currentTime }) => Array.from({ length: buffered.length }).reduce((end, _, i) => (buffered.start(i) <= end + 0.2 ? Math.max(end, buffered.end(i)) : end), currentTime) - currentTime;
-  let [last, lookedAt] = [{ time: 0, at: Infinity, starvedMs: 0 }, 0];
-  // The picture stands for half a second. That is excused only with video in the buffer, while this page's own timer shows that it lacks CPU.
+  let last = { time: 0, at: Infinity };
+  // The picture stands for half a second.
   setInterval(() => {
     const now = performance.now();
-    last.starvedMs += Math.max(now - lookedAt - 60, 0);
-    lookedAt = now;
-    if (video.currentTime !== last.time && video.readyState > 2) last = { time: video.currentTime, at: now, starvedMs: 0 };
-    else if (now - last.at - (aheadS(video) >= 0.5 ? 4 * last.starvedMs : 0) > 500) [last.at, seen.stalls] = [Infinity, seen.stalls + 1];
+    if (video.currentTime !== last.time && video.readyState > 2) last = { time: video.currentTime, at: now };
+    else if (now - last.at > 500) [last.at, seen.stalls] = [Infinity, seen.stalls + 1];
     if (aheadS(video) > 4 || seen.leastAheadS < Infinity) seen.leastAheadS = Math.min(seen.leastAheadS, aheadS(video));
   }, 50);`;
 
