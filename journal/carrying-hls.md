@@ -124,3 +124,7 @@ and they poll 200 ms apart. Whenever the standby was the sooner, the bytes in be
 On virtual time, no seam among 150 loses anything while the standby is between 0.9 s sooner and 0.6 s later. A primary that was over 1 s later still leaves a hole, which the export now names.
 
 **Next.** Mend that rest from the kept input, if anyone comes to need a carried archive. Nothing reads one today.
+
+A real pair shows that rest in three ways, each once: a primary whose packager answered 503 until the failover left out three segments, and one whose segments took 1.7 s left out one and two at a handover. End was 202 each time.
+Sending the last 13 s again after each takeover was thought through, and not built. It adds about a quarter to every viewer's stream for 43 s, just after a failover. A stop in that time must not wait for it.
+And it would mend the one segment by which the export sees a longer gap, which would then pass in silence.

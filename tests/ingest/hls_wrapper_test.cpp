@@ -4,6 +4,7 @@
 #include "media/cargo.h"
 #include "origin/ingest/hls/framing.h"
 #include "origin/ingest/hls/wrapper.h"
+#include "tests/support/known_issue.h"
 
 namespace mixcast::ingest::hls {
 namespace {
@@ -74,6 +75,11 @@ TEST(Carrying, WhatAFailoverHasLeftOutIsNamed) {
   EXPECT_EQ(lacks_of(carry(2200ms), carry(280ms), 153), (Names{"2.ts of track 0", "2.ts of track 1"}));
 }
 
+TEST(KnownIssue, AFailoverKeepsWhatALatePrimaryHadYetToCarry) {
+  const auto [primary, standby] = std::pair{carry(3400ms), carry(0ms, true)};
+  known_issue([&] { EXPECT_TRUE(lacks_of(primary, standby, 150).empty()); });
+}
+
 TEST(Carrying, ASegmentThatIsCutOffWithTheInputIsNoHole) {
   const auto frames = carry(0ms);
   EXPECT_TRUE(lacks_of(frames, frames, 0, 71).empty());
@@ -107,6 +113,19 @@ TEST(Carrying, VariantsThatOnlyAQueryTellsApartGoOnWithoutAPlace) {
   EXPECT_TRUE(place_for(wrapper, 0, "http://site/2.ts?v=0", 20).empty());
 }
 
+TEST(Carrying, AQueryThatMayTellATrackFromOneNotCarriedLeavesItWithoutAPlace) {
+  const auto has_place = [](const std::string& first, const std::string& second) {
+    Lineup lineup = kTwoVariants;
+    lineup.tracks[1].has_rivals = true;
+    Wrapper wrapper{Instant{1h}, {}, lineup};
+    place_for(wrapper, 0, "http://site/v/1.ts?token=1", 10);
+    place_for(wrapper, 1, "http://site/2.ts?" + first, 20);
+    return !place_for(wrapper, 1, "http://site/3.ts?" + second, 30).empty();
+  };
+  EXPECT_FALSE(has_place("token=1&lang=en", "token=1&lang=en"));
+  EXPECT_TRUE(has_place("token=1&sign=a", "token=1&sign=b"));
+}
+
 TEST(Carrying, EachRunNamesItsRootOtherwise) {
   Wrapper one{Instant{1h}, {}, kTwoVariants};
   Wrapper other{Instant{1h}, {}, kTwoVariants};
@@ -124,6 +143,7 @@ std::string place_in(const std::string& audios, const std::string& variant, cons
   const std::string playlist = http::resolve_url(url, track.uri).value();
   const Place place =
       place_of({.url = http::resolve_url(playlist, segment).value(), .playlist_url = playlist}, track);
+  EXPECT_EQ(track.has_rivals, !audios.empty());
   return track.has_twin ? "twin" : place.root + " " + place.folders;
 }
 

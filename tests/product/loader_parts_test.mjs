@@ -15,7 +15,7 @@ mock.timers.enable({ apis: ["setTimeout"] });
 const SIZE = 1000;
 const PICTURE_MS = 40;
 const content = (text) => Uint8Array.from(Buffer.alloc(SIZE, text));
-const requestTo = (path, type = "video") => requestFor({ type, url: `https://cdn.example${path}?signed=${Math.random()}`, seconds: 2 });
+const requestTo = (path, type = "video", track = undefined) => requestFor({ type, track, url: `https://cdn.example${path}?signed=${Math.random()}`, seconds: 2 });
 
 class Player {
   now = 0;
@@ -55,13 +55,13 @@ class Player {
   }
 
   // It must get `text`, which the CDN has there. `meanwhile` happens while the CDN answers.
-  async take(path, text, { type, meanwhile = () => this.flow(this.cdnMs) } = {}) {
+  async take(path, text, { type, track, meanwhile = () => this.flow(this.cdnMs) } = {}) {
     const cdn = async (range) => {
       this.asked.push(range ? `${range.start}-${range.end}` : path);
       meanwhile();
       return content(text).slice(...(range && this.takesRanges ? [range.start, range.end] : [])).buffer;
     };
-    const request = await requestTo(path, type);
+    const request = await requestTo(path, type, track);
     await this.source.wait(request, AbortSignal.abort());
     assert.equal(Buffer.from(await this.source.take(request, cdn)).toString(), Buffer.from(content(text)).toString(), path);
   }
@@ -114,8 +114,17 @@ test("another language is the CDN's, however long it has had the same sound", as
   }
   player.carry("eng/10.m4s", "hello", [0, SIZE], { track: 1, rung: null });
   await player.take("/live/spa/10.m4s", "hola", { type: "audio" });
-  await player.take("/live/eng/10.m4s", "hello", { type: "audio" });
-  assert.deepEqual(player.asked.slice(10), ["/live/spa/10.m4s"]);
+  for (const index of [11, 12, 13]) {
+    player.carry(`eng/${index}.m4s`, `hello ${index}`, [0, SIZE], { track: 1, rung: null });
+    await player.take(`/live/eng/${index}.m4s`, `hello ${index}`, { type: "audio" });
+  }
+  assert.deepEqual(player.asked.slice(10), ["/live/spa/10.m4s", "/live/eng/11.m4s", "/live/eng/12.m4s"]);
+});
+
+test("each of the player's playlists needs a tie of its own, since only a query may tell their segments apart", async () => {
+  const player = await Player.proven();
+  player.carry("1.ts", "the first camera");
+  await player.take("/live/1.ts", "another camera", { track: 7 });
 });
 
 test("a tie does not outlast a restart for another match or quality, and is made again for the same", async () => {

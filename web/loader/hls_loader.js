@@ -5,7 +5,7 @@ import { requestFor } from "./request.js";
 /**
  * @typedef {{start: number, first: number, end: number}} Times
  * @typedef {{loaded: number, total: number, aborted: boolean, loading: Times}} Stats
- * @typedef {{url: string, rangeStart?: number, rangeEnd?: number, part?: unknown, frag: {type: string, sn: number | string, duration: number}}} Context
+ * @typedef {{url: string, rangeStart?: number, rangeEnd?: number, part?: unknown, frag: {type: string, level: number, sn: number | string, duration: number}}} Context
  * @typedef {Record<string, ((...args: any[]) => void) | undefined>} Callbacks
  * @typedef {{stats: Stats, load(context: Context, config: unknown, callbacks: Callbacks): void, abort(): void, destroy(): void}} Loader
  * @typedef {{loader: new (config: any) => Loader}} Config
@@ -45,7 +45,7 @@ export function hlsLoaderFor(source) {
       const answer = { url, details: null };
       let data;
       try {
-        const request = await requestFor({ type, url, range: end ? { start, end } : undefined, seconds: frag.duration });
+        const request = await requestFor({ type, track: frag.level, url, range: end ? { start, end } : undefined, seconds: frag.duration });
         await source.wait(request, signal);
         signal.throwIfAborted();
         data = await source.take(request, (range) => this.#fetch(context, config, range, answer));

@@ -2,10 +2,10 @@
 
 /**
  * @typedef {{start: number, end: number}} Range Without its end.
- * @typedef {{type: string, url: string, range?: Range, seconds: number}} Ask Its `type` is "video" or "audio".
+ * @typedef {{type: string, track: unknown, url: string, range?: Range, seconds: number}} Ask Its `type` is "video" or "audio", and `track` the player's id of its playlist.
  * @typedef {object} Address
  * @property {string} name Its last step, and any byte range.
- * @property {string} folder All before that, and the type.
+ * @property {string} folder All before that, and the playlist.
  * @property {Map<string, string>} prefixes Each way to cut the folder in two: the first part, by the digest of the second.
  * @typedef {Ask & Address} Request
  */
@@ -22,5 +22,5 @@ export async function requestFor(ask) {
   const cuts = [...folder.matchAll(/\//g)].map(({ index }) => index + 1);
   const digests = await Promise.all(cuts.map((cut) => hashOf(new TextEncoder().encode(folder.slice(cut)))));
   const prefixes = new Map(cuts.map((cut, i) => [digests[i].slice(0, DIGEST_DIGITS), folder.slice(0, cut)]));
-  return { ...ask, name: path.slice(folder.length) + (ask.range ? `?${ask.range.start}-${ask.range.end}` : ""), folder: `${ask.type} ${folder}`, prefixes };
+  return { ...ask, name: path.slice(folder.length) + (ask.range ? `?${ask.range.start}-${ask.range.end}` : ""), folder: `${ask.type} ${ask.track} ${folder}`, prefixes };
 }

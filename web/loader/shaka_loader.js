@@ -5,7 +5,7 @@ import { requestFor } from "./request.js";
 
 /**
  * @typedef {{uris: string[], headers: Record<string, string>}} Request
- * @typedef {{stream?: {type: string}, type?: number, segment?: {getStartTime(): number, getEndTime(): number}}} Context
+ * @typedef {{stream?: {type: string, id: number}, type?: number, segment?: {getStartTime(): number, getEndTime(): number}}} Context
  * @typedef {{source: import("./source.js").Source, ask: import("./request.js").Ask}} Errand
  */
 
@@ -53,7 +53,7 @@ export function plugIntoShaka(source, shaka, player) {
     const [, start, last] = request.headers.Range?.match(/^bytes=(\d+)-(\d+)$/) ?? [];
     if (request.headers.Range && !last) return;
     const seconds = context?.segment ? context.segment.getEndTime() - context.segment.getStartTime() : Infinity;
-    const ask = { type, url: request.uris[0], range: last ? { start: Number(start), end: Number(last) + 1 } : undefined, seconds };
+    const ask = { type, track: context?.stream?.id, url: request.uris[0], range: last ? { start: Number(start), end: Number(last) + 1 } : undefined, seconds };
     errands.set(request, { source, ask });
     return abortable(shaka, ask.url, async (signal) => {
       await source.wait(await requestFor(ask), signal);

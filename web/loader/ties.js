@@ -2,7 +2,7 @@
 //
 // The two have other hosts, first folders and signatures. All that follows must be the same, since that is what tells one
 // language, quality or ad from another. The beginnings are tied once different segments have had the announced hashes at
-// the CDN. What the mesh has brought proves nothing.
+// the CDN, for each of the player's playlists. What the mesh has brought proves nothing.
 
 /** @typedef {import("./shelf.js").Notice} Notice */
 
@@ -12,7 +12,7 @@ const MOST_TIES = 16;
 /** @type {(notice: Notice, request: import("./request.js").Request) => string | undefined} The tie by which that is the segment asked for. */
 export function tieOf({ name, place }, request) {
   const prefix = name === request.name && place && request.prefixes.get(place.folders);
-  return prefix ? `${place.root} ${prefix}` : undefined;
+  return prefix ? `${place.root} ${request.type} ${request.track} ${prefix}` : undefined;
 }
 
 export class Ties {

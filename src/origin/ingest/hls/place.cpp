@@ -13,6 +13,7 @@ struct Offer {
   std::string uri;
   Address address;
   std::string content;  // As the master playlist describes it.
+  bool is_variant = false;
 };
 
 Address address_of(const std::string& url) {
@@ -29,19 +30,27 @@ std::string_view common_folder(std::string_view one, std::string_view other) {
 
 std::vector<Offer> offers_of(const Master& master, const std::string& master_url) {
   std::vector<Offer> offers;
-  const auto add = [&](const std::string& uri, std::string content) {
+  const auto add = [&](const std::string& uri, std::string content, bool is_variant) {
     if (const auto url = http::resolve_url(master_url, uri); url && !uri.empty())
-      offers.push_back({uri, address_of(*url), std::move(content)});
+      offers.push_back({uri, address_of(*url), std::move(content), is_variant});
   };
   for (const Master::Variant& variant : master.variants)
-    add(variant.uri, fmt::format("{} {} {}", variant.bandwidth, variant.height, variant.codecs));
-  for (const Master::Audio& audio : master.audios) add(audio.uri, audio.language);
+    add(variant.uri, fmt::format("{} {} {}", variant.bandwidth, variant.height, variant.codecs), true);
+  for (const Master::Audio& audio : master.audios) add(audio.uri, audio.language, false);
   return offers;
 }
 
-bool are_twins(const Offer& one, const Offer& other) {
-  const bool is_backup = one.address.site != other.address.site && one.content == other.content;
-  return one.address.path == other.address.path && !is_backup;
+bool is_backup(const Offer& one, const Offer& other) {
+  return one.address.site != other.address.site && one.content == other.content;
+}
+
+std::vector<std::string> query_of(const std::string& url) {
+  std::vector<std::string> pairs;
+  for (std::size_t at = url.find('?'), end = 0; at != std::string::npos; at = end) {
+    end = url.find('&', at + 1);
+    pairs.push_back(url.substr(at + 1, end - at - 1));
+  }
+  return pairs;
 }
 
 }  // namespace
@@ -53,7 +62,8 @@ Place place_of(const Download& download, const Track& track) {
   for (int step = 0; step < track.depth && root.size() > 1; ++step)
     root = folder_of(root.substr(0, root.size() - 1));
   root = common_folder(root, segment.path);
-  return {segment.site + std::string{root}, std::string{folder_of(segment.path).substr(root.size())}};
+  return {segment.site + std::string{root}, std::string{folder_of(segment.path).substr(root.size())},
+          query_of(download.url)};
 }
 
 void survey(Lineup& lineup, const Master& master, const std::string& master_url) {
@@ -65,7 +75,9 @@ void survey(Lineup& lineup, const Master& master, const std::string& master_url)
     for (const Offer& other : offers) {
       root = common_folder(root, other.address.path);
       const bool is_followed = std::ranges::count(lineup.tracks, other.uri, &Track::uri) > 0;
-      track.has_twin = track.has_twin || (!is_followed && are_twins(*own, other));
+      if (is_followed || is_backup(*own, other)) continue;
+      track.has_rivals |= other.is_variant == own->is_variant;
+      track.has_twin |= other.address.path == own->address.path;
     }
     track.depth = static_cast<int>(std::ranges::count(own->address.path.substr(root.size()), '/'));
   }

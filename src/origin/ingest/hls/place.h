@@ -8,13 +8,14 @@
 namespace mixcast::ingest::hls {
 
 struct Place {
-  std::string root;     // Its host and first folders, for which a CDN may have any others.
-  std::string folders;  // Those between the root and its name, each with its "/".
+  std::string root;                // Its host and first folders, for which a CDN may have any others.
+  std::string folders;             // Those between the root and its name, each with its "/".
+  std::vector<std::string> query;  // Each "name=value".
 };
 
 [[nodiscard]] Place place_of(const Download& download, const Track& track);
 
-// Sets each track's `depth` and `has_twin`. `master_url` resolves the playlists' URIs.
+// Sets each track's `depth`, `has_rivals` and `has_twin`. `master_url` resolves the playlists' URIs.
 void survey(Lineup& lineup, const Master& master, const std::string& master_url);
 
 }  // namespace mixcast::ingest::hls

@@ -59,9 +59,15 @@ Result<> Wrapper::add(Instant now, Download download) {
   const Place place = place_of(download, lineup_.tracks[track]);
   const auto sha256 = sha256_of(download.bytes);
   if (lineup_.tracks[track].has_twin) untie(track);
+  const bool is_named_by_query =
+      lineup_.tracks[track].has_rivals && std::ranges::any_of(place.query, [&](const std::string& pair) {
+        return may_name_the_track(pair, track);
+      });
+  if (is_named_by_query && !queues_[track].latest.empty()) tell_of_doubt(track);
   // The first that differs keeps its place, so that loaders see two claims to one address and follow neither.
-  const bool is_tied = !queues_[track].is_untied && download.name.size() <= kLongestName;
-  note_carried(track, {place.folders + download.name, download.url, sha256});
+  const bool is_tied =
+      !queues_[track].is_untied && !is_named_by_query && download.name.size() <= kLongestName;
+  note_carried(track, {place.folders + download.name, download.url, place.query, sha256});
   download.name.resize(std::min(download.name.size(), kLongestName));
   const Instant due = download.is_spare ? now + kLagOfSpares : now;
   queues_[track].waiting.push_back({std::move(download), due, sha256, is_tied ? record_for(place) : Bytes{}});
@@ -75,6 +81,16 @@ Bytes Wrapper::record_for(const Place& place) const {
                      place.root.size(), run_.data());
     writer.bytes(ByteView{sha256_of(bytes_of(place.folders))}.first(kIdBytes));
   });
+}
+
+// A signature changes with each segment, and a session's token is in the other tracks too.
+bool Wrapper::may_name_the_track(const std::string& pair, std::size_t track) const {
+  const auto has_it = [&](const Carried& carried) { return std::ranges::count(carried.query, pair) > 0; };
+  const Queue& own = queues_[track];
+  return (own.latest.empty() || has_it(own.latest.back())) &&
+         std::ranges::none_of(queues_, [&](const Queue& queue) {
+           return &queue != &own && std::ranges::any_of(queue.latest, has_it);
+         });
 }
 
 void Wrapper::note_carried(std::size_t track, Carried carried) {
@@ -92,11 +108,16 @@ void Wrapper::note_carried(std::size_t track, Carried carried) {
 }
 
 void Wrapper::untie(std::size_t track) {
-  if (std::exchange(queues_[track].is_untied, true)) return;
+  queues_[track].is_untied = true;
+  tell_of_doubt(track);
+}
+
+void Wrapper::tell_of_doubt(std::size_t track) {
+  if (std::exchange(queues_[track].is_told, true)) return;
   const Track& own = lineup_.tracks[track];
-  tell(
-      fmt::format("players take {} from the CDN, since only a query or a host tells it from another playlist",
-                  own.is_variant() ? "the variant " + own.rung_name : "the audio"));
+  tell(fmt::format(
+      "players take {} from the CDN, since only a query or a host may tell it from another playlist",
+      own.is_variant() ? "the variant " + own.rung_name : "the audio"));
 }
 
 bool Wrapper::is_full() const {

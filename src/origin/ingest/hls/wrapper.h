@@ -36,6 +36,7 @@ class Wrapper final : public Muxer {
   struct Carried {
     std::string tail;  // Of its address, below the root.
     std::string url;
+    std::vector<std::string> query;
     std::array<std::uint8_t, 32> sha256{};
   };
   struct Queue {
@@ -43,11 +44,14 @@ class Wrapper final : public Muxer {
     Bytes last_notice;  // Of the segment before those.
     std::deque<Carried> latest;
     bool is_untied = false;  // A player's request cannot be told from one for another track.
+    bool is_told = false;    // The organizer has heard of such a doubt.
   };
 
   [[nodiscard]] Bytes record_for(const Place& place) const;
+  [[nodiscard]] bool may_name_the_track(const std::string& pair, std::size_t track) const;
   void note_carried(std::size_t track, Carried carried);
   void untie(std::size_t track);
+  void tell_of_doubt(std::size_t track);
   [[nodiscard]] bool has_cargo() const;
   [[nodiscard]] Bytes notice_of(const Parcel& parcel) const;
   [[nodiscard]] Bytes take_notices(Instant now, bool repeats);
