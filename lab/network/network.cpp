@@ -9,6 +9,11 @@ namespace {
 
 constexpr Duration kReorderHold = 10ms;
 
+void add_transfer(std::unique_ptr<Transfers>& transfers, Duration now, DropTailQueue& queue) {
+  if (!transfers) transfers = std::make_unique<Transfers>();
+  transfers->add(now, queue);
+}
+
 }  // namespace
 
 Network::Network(const Scenario& scenario, const std::vector<Host>& hosts)
@@ -45,6 +50,7 @@ Sent Network::send(Duration now, HostId from, Endpoint to, int ip_bytes) {
   if (line.cut) return {};
   if (line.hiccups_in_step && now > hiccup_) now += std::max<Duration>(hiccup_ - now % hiccup_every_, 0ms);
   const std::uint16_t port = to.is_private ? kListenPort : line.nat.send(now, to);
+  if (line.uploads) line.uploads->run_until(now, line.uplink);
   const auto passage = line.hiccups.push(line.uplink, now, ip_bytes);
   if (!passage) return {};
   if (line.loss.drops(line.random) || to.host < 0 || to.host >= host_count())
@@ -99,6 +105,7 @@ std::optional<Duration> Network::receive(const Flight& flight) {
   if (line.cut || line.side != flight.side) return std::nullopt;
   Duration delivered = flight.arrives;
   if (line.downlink) {
+    if (line.downloads) line.downloads->run_until(flight.arrives, *line.downlink);
     const auto passage = line.hiccups.push(*line.downlink, flight.arrives, flight.ip_bytes);
     if (!passage) return std::nullopt;
     delivered = passage->leaves;
@@ -133,6 +140,16 @@ void Network::apply(const Step& step) {
       break;
     case Step::kWiden:
       line.downlink->set_rate(line.download);
+      break;
+    case Step::kUpload:
+      add_transfer(line.uploads, step.at, line.uplink);
+      break;
+    case Step::kDownload:
+      add_transfer(line.downloads, step.at, *line.downlink);
+      break;
+    case Step::kEndTransfers:
+      line.uploads.reset();
+      line.downloads.reset();
       break;
     default:
       break;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <span>
 #include <vector>
@@ -12,6 +13,7 @@
 #include "lab/network/nat.h"
 #include "lab/network/recent_bytes.h"
 #include "lab/network/sites.h"
+#include "lab/network/transfers.h"
 #include "lab/record/hot_memory.h"
 #include "lab/scenario/timeline.h"
 
@@ -91,6 +93,8 @@ class Network final : public RecentTraffic {
     Jitter jitter;
     PathOrder order;
     Hiccups hiccups;
+    std::unique_ptr<Transfers> uploads;
+    std::unique_ptr<Transfers> downloads;
   };
 
   [[nodiscard]] Duration disturb(Duration leaves, HostId from, HostId to);

@@ -72,6 +72,9 @@ ViewerFacts facts_of(HostId id, const Host& viewer) {
 std::optional<Change> change_of(Step::Kind kind) {
   switch (kind) {
     case Step::kStart:
+    case Step::kUpload:
+    case Step::kDownload:
+    case Step::kEndTransfers:
       return std::nullopt;
     case Step::kStop:
     case Step::kKill:

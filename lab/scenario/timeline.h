@@ -26,6 +26,10 @@ struct Step {
     kUnthrottle,
     kNarrow,
     kWiden,
+    // Another program begins to send or fetch a file over its link, which must have no hiccups.
+    kUpload,
+    kDownload,
+    kEndTransfers,
   };
 
   Duration at{};

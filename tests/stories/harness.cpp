@@ -48,6 +48,10 @@ void Mesh::throttle(int viewer, double factor) {
   simulation_.inject({.kind = Step::kThrottle, .host = host_of(viewer), .factor = factor});
 }
 
+void Mesh::apply_to_origin(Step::Kind kind, double factor) {
+  simulation_.inject({.kind = kind, .host = kOriginHost, .factor = factor});
+}
+
 ViewerStats Mesh::stats(int viewer) { return simulation_.viewer_stats(host_of(viewer)).value(); }
 
 int Mesh::top_uploader() {

@@ -32,6 +32,7 @@ class Mesh {
   // Viewers are numbered from 0, in the order of their arrival.
   void apply(Step::Kind kind, int viewer);
   void throttle(int viewer, double factor);
+  void apply_to_origin(Step::Kind kind, double factor = 1);
 
   [[nodiscard]] ViewerStats stats(int viewer);
   // The viewer that has pushed the most.

@@ -13,6 +13,8 @@ constexpr Duration kStep = 250us;
 constexpr Duration kFrame = 33ms;
 constexpr int kKeyframeEvery = 60;
 constexpr double kKeyframeWeight = 10;
+constexpr int kLanes = 6;
+constexpr Duration kYieldMemory = 10s;
 
 }  // namespace
 
@@ -33,22 +35,34 @@ Bottleneck::Shares Bottleneck::run_for(Duration span) {
 void Bottleneck::make_frame() {
   const double weight = frames_++ % kKeyframeEvery == 0 ? kKeyframeWeight : random_.between(0.5, 1.5);
   const double mean = static_cast<double>(setup_.stream.bytes_in(kFrame)) / kDatagram / setup_.links;
-  for (Link& link : links_) {
-    link.owed += mean * weight * kKeyframeEvery / (kKeyframeEvery - 1 + kKeyframeWeight);
-    for (; link.owed >= 1; --link.owed, ++made_) link.waiting.push_back(now_);
+  const double datagrams = mean * weight * kKeyframeEvery / (kKeyframeEvery - 1 + kKeyframeWeight);
+  for (std::size_t index = 0; index < links_.size(); ++index) {
+    if (setup_.guarded) move_lanes(index);
+    Link& link = links_[index];
+    made_ += datagrams;
+    link.owed += datagrams * (1 - 1.0 * link.moved * setup_.links / kLanes);
+    for (; link.owed >= 1; --link.owed) link.waiting.push_back(now_);
   }
+}
+
+void Bottleneck::move_lanes(std::size_t index) {
+  Link& link = links_[index];
+  const double share = guards_.of(index).limit().value_or(setup_.stream).to_kbps() / setup_.stream.to_kbps();
+  const int excess = std::max(kLanes / setup_.links - static_cast<int>(share * kLanes), 0);
+  if (excess > link.moved) link.yielded = now_;
+  if (excess > link.moved || now_ - link.yielded > kYieldMemory) link.moved = excess;
 }
 
 // One link has a fast uplink before the bottleneck. Several have measured theirs, which is the bottleneck.
 void Bottleneck::send(std::size_t index) {
   Link& link = links_[index];
   while (!link.waiting.empty() && now_ - link.waiting.front() > 1s) link.waiting.pop_front();
-  if (link.waiting.empty() || pacer_ > now_ || (setup_.guarded && !guards_.of(index).may_send(now_))) return;
+  if (link.waiting.empty() || pacer_ > now_) return;
   const Rate uplink = links_.size() > 1 ? setup_.line : setup_.line * 4;
   const Rate pace = setup_.guarded ? std::min(uplink, guards_.uplink_limit().value_or(uplink)) : uplink;
   pacer_ = std::max(pacer_, now_ - kStep) + pace.time_for(kDatagram);
   link.waiting.pop_front();
-  guards_.note_sent(now_, index, kDatagram);
+  guards_.note_sent(index, kDatagram);
   ++passed_;
   const int number = link.sent++;
   const auto left = pass(kDatagram);
@@ -80,21 +94,13 @@ void Bottleneck::receive(std::size_t index) {
 
 void Bottleneck::run_tcp() {
   for (; !in_flight_.empty() && in_flight_.begin()->first <= now_; in_flight_.erase(in_flight_.begin())) {
-    const double since = to_seconds(now_ - backed_off_);
-    if (!in_flight_.begin()->second) {
-      if (now_ - backed_off_ < setup_.round_trip + setup_.buffer) continue;
-      backed_off_ = now_;
-      peak_ = window_;
-      as_reno_ = window_ = std::max(window_ * 0.7, 2.0);
-    } else if (peak_ == 0) {
-      ++window_;
+    if (in_flight_.begin()->second) {
+      window_.note_delivery(now_);
     } else {
-      as_reno_ += 0.53 / window_;
-      const double cubic = peak_ + 0.4 * std::pow(since - std::cbrt(peak_ * 0.3 / 0.4), 3);
-      window_ = std::clamp(std::max(cubic, as_reno_), window_, window_ + 0.5);
+      window_.note_loss(now_, setup_.round_trip + setup_.buffer);
     }
   }
-  if (!uploads_ || static_cast<double>(in_flight_.size()) + 1 > window_) return;
+  if (!uploads_ || !window_.has_room(in_flight_.size())) return;
   const auto left = pass(kSegment);
   tcp_bytes_ += left ? kSegment : 0;
   in_flight_.emplace(std::max(idle_at_, now_) + setup_.round_trip + random_.between(0ms, 2ms),

@@ -4,13 +4,14 @@
 #include <map>
 
 #include "base/random.h"
+#include "lab/network/cubic.h"
 #include "protocol/transport/guards.h"
 #include "protocol/transport/overflow_detector.h"
 
 namespace mixcast {
 
-// A drop-tail buffer that a guarded video stream shares with a TCP upload. The stream never adapts by itself:
-// what the guards hold back for a second is dropped.
+// A drop-tail buffer that a guarded video stream shares with a TCP upload. The stream's lanes all have
+// another way, which those beyond a link's limit take. They come back as they do in Lanes.
 class Bottleneck {
  public:
   struct Setup {
@@ -27,7 +28,7 @@ class Bottleneck {
   // Of what was sent in one run_for().
   struct Shares {
     double tcp_of_line = 0;
-    double stream_passed = 0;  // The guards, not the buffer.
+    double stream_passed = 0;  // What the guards have left on this path.
   };
 
   explicit Bottleneck(const Setup& setup);
@@ -51,13 +52,16 @@ class Bottleneck {
     OverflowDetector detector;
     Instant last_arrival = kLongAgo;
     Duration queue{};  // Smoothed, as a round trip is.
-    double owed = 0;   // Datagrams.
+    int moved = 0;     // Lanes.
+    Instant yielded = kLongAgo;
+    double owed = 0;  // Datagrams.
     int sent = 0;
     int next = 0;
     int missing = 0;
   };
 
   void make_frame();
+  void move_lanes(std::size_t index);
   void send(std::size_t index);
   void receive(std::size_t index);
   void run_tcp();
@@ -74,13 +78,9 @@ class Bottleneck {
   double made_ = 0;
   double passed_ = 0;
 
-  // CUBIC (RFC 9438), in segments.
   bool uploads_ = false;
   std::multimap<Instant, bool> in_flight_;  // When its fate is known, and whether it came.
-  double window_ = 10;
-  double peak_ = 0;
-  double as_reno_ = 0;
-  Instant backed_off_ = kLongAgo;
+  lab::Cubic window_;
   double tcp_bytes_ = 0;
 };
 

@@ -40,13 +40,6 @@ double kept(Duration elapsed, Duration memory) { return to_seconds(memory) / to_
 
 }  // namespace
 
-void Guard::note_sent(Instant now, std::size_t bytes) {
-  unreported_bytes_ += static_cast<double>(bytes);
-  // A sender comes back only at its next tick, so it may make up for that much.
-  if (limit_)
-    paid_off_ = std::max(paid_off_, now - 20ms) + limit_->time_for(static_cast<std::int64_t>(bytes));
-}
-
 void Guard::note_report(Instant now, const Report& report) {
   const Duration elapsed = std::min<Duration>(now - std::exchange(reported_, now), 10 * kMemory);
   if (elapsed == 10 * kMemory) unreported_bytes_ = 0;  // Nobody knows over how long.

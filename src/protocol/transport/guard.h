@@ -6,13 +6,14 @@
 
 namespace mixcast {
 
-// Keeps a sender without a congestion window from crowding others out of a bottleneck.
+// Tells a sender without a congestion window how much of a bottleneck it should leave to others. The limit of
+// a link holds nothing back, since that link may be the stream's only way: lanes beyond it are asked to move.
 //
 // A stream needs its rate also where a radio loses 2%, so loss alone limits nothing. Nor does delay alone,
 // which every keyframe causes. Only a buffer that keeps running over does: loss at the top of the delay (see
 // OverflowDetector), in several reports in a row or behind a queue that stands. Then the guard sets a limit,
-// and cuts it at each further overflow. The first limit is still above the mean rate, so bursts of our own
-// cost only their pace.
+// and cuts it at each further overflow. The first limit is still above the mean rate, so that a few bursts of
+// our own move nothing.
 //
 // It never cuts below a share of what TCP would get with the same overflows (RFC 5348):
 //
@@ -34,19 +35,16 @@ class Guard {
     bool own_line = false;
   };
 
-  void note_sent(Instant now, std::size_t bytes);
+  void note_sent(std::size_t bytes) { unreported_bytes_ += static_cast<double>(bytes); }
   void note_report(Instant now, const Report& report);
 
   // None, nearly always.
   [[nodiscard]] std::optional<Rate> limit() const { return limit_; }
-  [[nodiscard]] bool may_send(Instant now) const { return !limit_ || paid_off_ < now + kBurst; }
   // As of the last report.
   [[nodiscard]] Rate rate() const;
   [[nodiscard]] Instant last_overflow() const { return last_overflow_; }
 
  private:
-  static constexpr Duration kBurst = 4ms;
-
   void fade(Duration elapsed);
   [[nodiscard]] bool is_congestion(const Report& report, double loss, bool queue_stands);
   void cut(Instant now, const Report& report, bool queue_stands);
@@ -54,7 +52,6 @@ class Guard {
 
   std::optional<Rate> limit_;
   Rate first_limit_;
-  Instant paid_off_ = kLongAgo;  // When a line of the limit's rate would have sent it all.
   Instant reported_ = kLongAgo;
   Instant last_overflow_ = kLongAgo;
   Instant counted_ = kLongAgo;  // The last overflow that was a new one.

@@ -41,9 +41,9 @@ Duration median(std::vector<Duration> queues, std::size_t fewest) {
 
 }  // namespace
 
-void Guards::note_sent(Instant now, std::size_t link, std::size_t bytes) {
-  links_[link].guard.note_sent(now, bytes);
-  uplink_.note_sent(now, bytes);
+void Guards::note_sent(std::size_t link, std::size_t bytes) {
+  links_[link].guard.note_sent(bytes);
+  uplink_.note_sent(bytes);
 }
 
 void Guards::note_report(Instant now, std::size_t link, std::uint8_t missing, Guard::Report report,

@@ -15,7 +15,7 @@ class Guards {
 
   // For a new link in that slot.
   void reset(std::size_t link) { links_[link] = {}; }
-  void note_sent(Instant now, std::size_t link, std::size_t bytes);
+  void note_sent(std::size_t link, std::size_t bytes);
   // `missing` is the low bits of a running count, and replaces the report's `lost`. `may_be_ours`: nothing
   // else makes this link yield on our uplink, and the receiver does not blame its own downlink.
   void note_report(Instant now, std::size_t link, std::uint8_t missing, Guard::Report report,

@@ -137,7 +137,7 @@ void get(Reader& in, StandingOrder& m, SegmentId newest) {
 }
 
 void put(Writer& out, const Grant& m) {
-  out.u8(m.lane | static_cast<int>(m.standing) << 3);
+  out.u8(m.lane | static_cast<int>(m.standing) << 3 | m.yields << 5);
   out.u8(m.serial);
   out.u8(m.path.size());
   for (const auto host : m.path) out.u16(host);
@@ -146,6 +146,7 @@ void get(Reader& in, Grant& m) {
   const int flags = in.u8();
   m.lane = checked_lane(in, flags);
   m.standing = static_cast<Standing>(flags >> 3 & 3);
+  m.yields = flags >> 5 & 1;
   m.serial = in.u8();
   const std::size_t length = in.u8();
   if (length > m.path.capacity()) return in.reject();

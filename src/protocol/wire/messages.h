@@ -186,6 +186,7 @@ struct Grant {
   std::uint8_t serial = 0;
   Standing standing = Standing::kRefused;
   Path path;
+  bool yields = false;  // "Others need the path between us. Take it elsewhere if you can."
 };
 
 // The whole of the sender's state toward one neighbor. Each replaces the last, so a lost one costs only time.

@@ -25,6 +25,8 @@ constexpr Duration kOriginPatience = 300ms;
 constexpr Duration kPause = 600ms;
 // No order begins further ahead: that is a pause, or the way round a queue of our own.
 constexpr Duration kFurthestStart = 2s;
+constexpr Duration kYieldMemory =
+    10s;                       // For which no other lane moves to a path that one was asked to leave.
 constexpr int kFewPaused = 2;  // For a hole that one pause will fill.
 
 // A window is half closed after each loss, and should then still carry its lanes.
@@ -52,6 +54,7 @@ bool must_move(Instant now, const Subscription& lane, const Neighborhood& neighb
 [[maybe_unused]] std::string_view cause_of_move(const Subscription& lane) {
   if (!lane.current()) return "none";
   if (lane.state() != State::kFlowing) return lane.state() == State::kSilent ? "silent" : "cut_off";
+  if (lane.current()->yields) return "yields";
   return name_of(lane.current()->standing.value_or(Standing::kGranted));
 }
 
@@ -63,13 +66,15 @@ Lanes::Lanes(Neighborhood& neighbors, const Store& store, Exchange& exchange, Vi
       store_(store),
       exchange_(exchange),
       policy_(policy),
-      bidder_(exchange, policy, random) {
+      bidder_(exchange, policy, random),
+      yielded_(neighbors.max_links()) {
   sealed_until_.fill(kLongAgo);
 }
 
 void Lanes::handle_status(Instant now, const Neighbor& from, const wire::Status& status, PeerId origin) {
   for (const wire::Grant& grant : status.grants)
     lanes_[grant.lane].handle_grant(now, from, believed_grant(grant, from.peer, origin), neighbors_);
+  if (std::ranges::any_of(status.grants, &wire::Grant::yields)) yielded_[from] = now;
 }
 
 void Lanes::note_segment(const HeldSegment& segment) {
@@ -189,12 +194,15 @@ Duration Lanes::cost(Instant now, wire::Lane lane) const {
   if (supplier == nullptr || urgent(now, lane)) return kMaxDelay;
   const Duration offered = supplier->offer.lanes[lane].age.value_or(0ms) + supplier->path.one_way();
   const Duration age = std::max(lanes_[lane].age(now), offered) + wait_for_window(*supplier, lane) +
-                       neighbors_.lan().toll(*supplier);
+                       neighbors_.lan().toll(*supplier) + (current->yields ? yield_toll() : 0ms);
   if (neighbors_.is_backup_edge(supplier->peer)) return age + 2 * edge_toll(0, slack_);
   if (current->standing != Standing::kCrowded) return age;
   return age +
          (neighbors_.is_edge(supplier->peer) ? edge_toll(bidder_.receivers(lane), slack_) : kCrowdedPenalty);
 }
+
+// Any other supplier is better than a path that others need, even the edge. But none is worse.
+Duration Lanes::yield_toll() const { return 2 * edge_toll(0, slack_); }
 
 Duration Lanes::sharing_penalty(const Neighbor& neighbor) const {
   if (slack_ > 0ms) return tuning::kSharingPenalty / 2;  // See lanes_in_window().
@@ -229,9 +237,9 @@ bool Lanes::movable(Instant now, wire::Lane lane) const {
   if (urgent(now, lane)) return true;
   // When a lane breaks, one host below the break finds a new supplier, and mends it for all below itself. If
   // they all moved too, they would tear the tree apart, and take the places that it needs.
-  if (mine.state() != State::kFlowing || mine.paused(now) || !store_.flowing(now) ||
-      (neighbors_.full() && !neighbors_.lan().is_crowded()))
-    return false;
+  if (mine.state() != State::kFlowing || mine.paused(now) || !store_.flowing(now)) return false;
+  // A queue on the path of all lanes looks like our own line's. But for that, no lane is asked to yield.
+  if (neighbors_.full() && !neighbors_.lan().is_crowded() && !mine.current()->yields) return false;
   // A move costs statuses and repairs. Where those eat the upload, each makes other lanes late, which move
   // too.
   if (exchange_.hushed() && !must_move(now, mine, neighbors_)) return false;
@@ -335,6 +343,7 @@ bool Lanes::add_options(Instant now, const Neighbor& neighbor, const Needs& need
       ++room;
     } else if (auto age = alive ? offered_age(now, neighbor, lane, pressed) : std::nullopt) {
       *age += neighbors_.lan().toll(neighbor, lane);
+      if (now - yielded_[neighbor].value_or(kLongAgo) < kYieldMemory) *age += yield_toll();
       if (*age + margin(lane) >= to_beat + tuning::kSharingPenalty) continue;
       if (!has_seat_for(now, neighbor, lane, pressed)) continue;
       const Duration cost = *age + margin(lane) + sharing + disturbance(neighbor, lane);

@@ -51,6 +51,7 @@ class Lanes {
   using Needs = std::array<std::optional<Need>, wire::kLanes>;  // None for a lane that cannot move now.
 
   [[nodiscard]] Duration sharing_penalty(const Neighbor& neighbor) const;
+  [[nodiscard]] Duration yield_toll() const;
   [[nodiscard]] Duration wait_for_window(const Neighbor& supplier, wire::Lane lane) const;
   [[nodiscard]] bool is_parent(const Neighbor& neighbor) const;
   [[nodiscard]] bool wants(wire::Lane lane) const;
@@ -80,6 +81,7 @@ class Lanes {
   Bidder bidder_;
   std::array<Instant, wire::kLanes> sealed_until_{};
   std::array<Instant, wire::kLanes> content_{};  // When each was last not urgent.
+  PerNeighbor<std::optional<Instant>> yielded_;  // When it last asked us to take a lane off its path.
   wire::LaneSet wanted_ = kAllLanes;
   int most_suppliers_ = wire::kLanes;
   SeatUse broken_lane_ = SeatUse::kBrokenLane;

@@ -88,6 +88,7 @@ void Subscription::handle_grant(Instant now, const Neighbor& from, const wire::G
       return withdraw(*placed, now + kRefusalRest, neighbors);
     }
     (*placed)->standing = grant.standing;
+    (*placed)->yields = grant.yields;
     if (root_of(grant.path) != root_of((*placed)->path)) rooted_ = now;
     (*placed)->path = grant.path;
     if (placed == &next_) take_over(now, neighbors);

@@ -14,6 +14,7 @@ struct Placed {
   SegmentId newest = 0;                    // That its supplier held then.
   std::optional<wire::Standing> standing;  // None until it is answered.
   wire::Path path;
+  bool yields = false;
 };
 
 // Only the origin's grants have an empty path. Anyone else who sends one is taken for a root.

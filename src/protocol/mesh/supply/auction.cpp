@@ -85,13 +85,6 @@ void Auction::remove(const Neighbor& holder, wire::Lane lane) {
   held_[holder] &= ~wire::only(lane);
 }
 
-void Auction::evict(Instant now, const Neighbor& holder, wire::Lane lane) {
-  Place& place = places_[position(holder, lane)];
-  if (std::exchange(place.standing, Standing::kEvicted) == Standing::kEvicted) return;
-  place.since = now;
-  neighbors_.send_status(holder);
-}
-
 void Auction::give_up(Instant now, const Neighbor& holder, wire::Lane lane) {
   remove(holder, lane);
   last_loss_ = now;

@@ -85,7 +85,6 @@ class Auction {
   // For an order that is repeated under its old serial.
   void update(const Neighbor& holder, const wire::StandingOrder& order, Handicap handicap);
   void remove(const Neighbor& holder, wire::Lane lane);
-  void evict(Instant now, const Neighbor& holder, wire::Lane lane);
   // Removes a place whose holder is taken for dead.
   void give_up(Instant now, const Neighbor& holder, wire::Lane lane);
   // Ranks the places, drops those whose time is up, and tells all whose standing has changed.

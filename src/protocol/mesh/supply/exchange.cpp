@@ -363,7 +363,7 @@ std::optional<Transmit> Exchange::send_push(Instant now, const Push& push, ByteS
   Transmit transmit = neighbors_.finish_bulk(now, *to, buffer, out);
   transmit.omitted = segment->omitted_bytes();
   transmit.coded = true;
-  neighbors_.guards().note_sent(now, to->id.link, transmit.size + transmit.omitted + to->traits.header_bytes);
+  neighbors_.guards().note_sent(to->id.link, transmit.size + transmit.omitted + to->traits.header_bytes);
   if (to->windowed_out)
     neighbors_.note_held_back(*to, to->held_back + static_cast<int>(transmit.size + transmit.omitted));
   charge(now, *to, transmit);

@@ -232,8 +232,7 @@ std::optional<Push> Pusher::take(Instant now) {
     if (to == nullptr || to->holdings.has(push->segment) || !neighbors_.seats().held_by(now, to->id))
       continue;
     if (is_excess(now, *to, *push)) continue;
-    if ((to->windowed_out && to->held_back > kMostHeldBack) ||
-        !neighbors_.guards().of(to->id.link).may_send(now) || !take_turn(now, *to, *push)) {
+    if ((to->windowed_out && to->held_back > kMostHeldBack) || !take_turn(now, *to, *push)) {
       parked_.push_back(*push);
       continue;
     }
@@ -284,11 +283,6 @@ void Pusher::note_sent(const Neighbor& to, const Push& push, std::uint16_t count
 void Pusher::describe(Instant now, const Neighbor& to, wire::Offer& offer) const {
   const int for_seeds = seeder_.seeking() && to.served_lanes != 0 ? coding::kMaxBlocks : 0;
   offer.repair_room = std::min(std::max(repair_room(now, to, to.offer.plays), for_seeds), to.window_room());
-  const Guard& guard = neighbors_.guards().of(to.id.link);
-  if (!guard.limit()) return;
-  const std::int64_t spare =
-      guard.limit()->bytes_in(wire::kRoomSpan) - guard.rate().bytes_in(wire::kRoomSpan);
-  offer.repair_room = std::clamp<std::int64_t>(spare / kPacketBytes, 0, offer.repair_room);
 }
 
 // What the uplink has left beside its standing orders.

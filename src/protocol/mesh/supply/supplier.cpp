@@ -73,16 +73,16 @@ wire::Orders Supplier::handle_orders(Instant now, const Neighbor& from, const wi
       refuse(from, *order);
     }
   }
-  if (path_room(from) < 0) clear_path(now, from);
   return admitted;
 }
 
 void Supplier::describe(Instant now, const Neighbor& to, wire::Status& status) {
   status.offer = offer(now, to);
   neighbors_.lan().describe(to, status.offer);
+  int fitting = lanes_on_path(to);
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     if (const Auction::Place* place = auction(lane).find(to, lane)) {
-      status.grants.push_back({lane, place->order.serial, place->standing, feeds_[lane].path});
+      status.grants.push_back({lane, place->order.serial, place->standing, feeds_[lane].path, --fitting < 0});
     } else if (const auto serial = std::as_const(refusals_)[to][lane]) {
       status.grants.push_back({lane, *serial, wire::Standing::kRefused});
       refusals_[to][lane].reset();
@@ -136,22 +136,13 @@ bool Supplier::shuts_out(const Neighbor& neighbor) const {
   return false;
 }
 
-int Supplier::path_room(const Neighbor& neighbor) const {
+int Supplier::lanes_on_path(const Neighbor& neighbor) const {
   // One that is being greeted has no link yet.
   const auto limit = neighbor.path.echo() ? neighbors_.guards().of(neighbor.id.link).limit() : std::nullopt;
-  if (!limit) return wire::kLanes;
+  // An edge or a named relay would make thousands hang on a fan's line.
+  if (!limit || credits_[neighbor].appointed) return wire::kLanes;
   const double lanes = limit->to_kbps() / lane_rate(store_.stream_rate(), store_.interval()).to_kbps();
-  return static_cast<int>(std::min<double>(lanes, wire::kLanes)) - std::popcount(lanes_of(neighbor));
-}
-
-// It keeps its first lanes. The others have their grace to move, which is better than that all come late.
-void Supplier::clear_path(Instant now, const Neighbor& neighbor) {
-  int excess = -path_room(neighbor);
-  for (wire::Lane lane = wire::kLanes; lane-- > 0 && excess > 0;) {
-    if (auction(lane).find(neighbor, lane) == nullptr) continue;
-    auction_for(lane).evict(now, neighbor, lane);
-    --excess;
-  }
+  return static_cast<int>(std::min<double>(lanes, wire::kLanes));
 }
 
 bool Supplier::can_supply(const Neighbor& neighbor, wire::Lane lane) const {
@@ -159,7 +150,6 @@ bool Supplier::can_supply(const Neighbor& neighbor, wire::Lane lane) const {
   // Whoever passes the lane on toward us must not get it back. An edge never orders from us, and needs our
   // offer to give leads.
   return feed.age && credits_[neighbor].allows(lane, lanes_of(neighbor)) &&
-         (path_room(neighbor) > 0 || wire::contains(lanes_of(neighbor), lane)) &&
          feed.path.size() < feed.path.capacity() &&
          (!is_upstream(feed.path, neighbor.peer) || neighbors_.is_edge(neighbor.peer));
 }
@@ -190,8 +180,7 @@ wire::Offer Supplier::offer(Instant now, const Neighbor& to) const {
     room += each.normal_room(to);
     urgent_room += each.urgent_room(to);
   }
-  const int allowed =
-      std::max(std::min(credits_[to].most_lanes - std::popcount(lanes_of(to)), path_room(to)), 0);
+  const int allowed = std::max(credits_[to].most_lanes - std::popcount(lanes_of(to)), 0);
   offer.room = std::min(room, allowed);
   offer.urgent_room = std::min(policy_.offers_urgent_room(to) ? urgent_room : room, allowed);
   return offer;

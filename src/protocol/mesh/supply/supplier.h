@@ -46,9 +46,9 @@ class Supplier {
   [[nodiscard]] Handicap handicap(const Neighbor& bidder, wire::Lane lane) const {
     return policy_.handicap(bidder, credits_[bidder], lane, feeds_[lane]);
   }
-  // How many more lanes the guard of its link allows. Negative if it has too many.
-  [[nodiscard]] int path_room(const Neighbor& neighbor) const;
-  void clear_path(Instant now, const Neighbor& neighbor);
+  // How many lanes fit under the limit of its link's guard. It is served the others too, until it has moved
+  // them.
+  [[nodiscard]] int lanes_on_path(const Neighbor& neighbor) const;
   [[nodiscard]] bool can_supply(const Neighbor& neighbor, wire::Lane lane) const;
   [[nodiscard]] wire::Offer offer(Instant now, const Neighbor& to) const;
 
