@@ -138,6 +138,9 @@ ViewerClass read_class(Section& section) {
   section.read("udp", kind.udp);
   section.read("rtp", kind.rtp, {0, 1});
   section.read("cores", kind.cores, {0.05, 64});
+  section.read("page_pauses_per_min", kind.page_pauses_per_min, {0, 600});
+  section.read("worker_pauses_per_min", kind.worker_pauses_per_min, {0, 600});
+  section.read_one_or_range("pause_ms", kind.pause, {1, 600'000});
   section.choose("nat", kind.nat, kNatNames);
   section.choose("client", kind.client, kClientNames);
   section.choose("behavior", kind.behavior, kBehaviorNames);

@@ -99,6 +99,10 @@ struct ViewerClass {
   bool udp = true;
   double rtp = 0;    // The share of its browsers that send to others by RTP.
   double cores = 1;  // That a browser can give to the mesh.
+  // Of a watch page's two threads.
+  double page_pauses_per_min = 0;
+  double worker_pauses_per_min = 0;
+  Range<Duration> pause{100ms, 400ms};
 };
 
 struct AudienceSpec {

@@ -43,6 +43,10 @@ web::PageConfig page_of(const World& world, HostId host, ViewerConfig viewer) {
                        address_of({static_host(world.scenario, world.hosts[host].region)})};
   for (HostId edge = 1; edge <= world.scenario.edges.count; ++edge) page.edges.push_back(address_of({edge}));
   page.rtp = world.hosts[host].rtp;
+  const ViewerClass& kind = world.scenario.audience.classes[world.hosts[host].viewer_class];
+  page.pauses = {kind.page_pauses_per_min, kind.pause, random_for(world.scenario, "page pauses", host)};
+  page.workers_pauses = {kind.worker_pauses_per_min, kind.pause,
+                         random_for(world.scenario, "worker pauses", host)};
   return page;
 }
 

@@ -43,6 +43,49 @@ TEST(Rescue, ALongerSilenceIsBridgedInTime) {
   }
 }
 
+// As when the fan has just picked the lower rung.
+TEST(Rescue, FinishesTheKeyframeIntervalThoughTheViewerWasAboutToStepDown) {
+  for (Duration phase = 0ms; phase < 1s; phase += 100ms) {
+    World world{2, true};
+    world.viewer.lacks = settle(world, phase);
+    world.viewer.tells_stock = false;
+    world.viewer.status.needs = *world.viewer.lacks;
+    world.viewer.status.ceiling = kSmall;
+    world.viewer.status.edge_is_lost = true;
+    world.run_for(6s);
+
+    EXPECT_TRUE(world.is_smooth()) << to_ms(phase);
+    EXPECT_EQ(world.shown.back().rung, kSmall);
+  }
+}
+
+// Its last status said that all was well, and that it held seconds of video.
+TEST(Rescue, FromAViewerThatHangsCostsASecondAndNoFrame) {
+  for (Duration phase = 0ms; phase < 1s; phase += 100ms) {
+    World world{2, true};
+    settle(world, phase);
+    world.viewer.hangs = true;
+    world.run_for(6s);
+
+    const auto is_a_hole = [](const World::Shown& last, const World::Shown& next) {
+      return next.id != last.id + 1 || next.at - last.at > 1s;
+    };
+    EXPECT_EQ(std::ranges::adjacent_find(world.shown, is_a_hole), world.shown.end()) << to_ms(phase);
+    EXPECT_LT(world.now - world.shown.back().at, 100ms);
+  }
+}
+
+// The viewer's statuses wait meanwhile, and a timer may come before them.
+TEST(Rescue, IsNotNeededAfterThePagesOwnThreadHasStoodStill) {
+  World world{2, true};
+  settle(world, 0ms);
+  world.freeze_for(1500ms);
+  std::ignore = world.supply().steer(world.now, world.viewer.status);
+  world.run_for(3s);
+
+  EXPECT_TRUE(world.requests.empty());
+}
+
 // The downlink has no room for a second copy of the viewer's rung.
 TEST(Rescue, TakesOneRequestForTheLowestRungAndNothingThatTheViewerHolds) {
   for (Duration phase = 0ms; phase < 1s; phase += 100ms) {

@@ -125,7 +125,7 @@ TEST(Rungs, AMeshInAnotherTakesOverWithoutAGlitch) {
   }
 }
 
-TEST(Rungs, APageThatReturnsToTheStreamAsksForNoneAboveItsViewersCeiling) {
+TEST(Rungs, APageThatReturnsToTheStreamOnAFullLineAsksForNoneAboveItsViewersCeiling) {
   World world{1, true};
   world.ladder = ladder();
   world.run_for(1s);
@@ -134,6 +134,7 @@ TEST(Rungs, APageThatReturnsToTheStreamAsksForNoneAboveItsViewersCeiling) {
   world.run_for(8s);
   ASSERT_EQ(world.open_streams(), 0);
   world.viewer.status.ceiling = kSmall;
+  world.viewer.status.line_is_full = true;
   world.cut_viewer_off();
   world.run_for(1s);
 

@@ -155,6 +155,8 @@ void World::deliver(RequestId request) {
 }
 
 void World::step_viewer() {
+  if (viewer.hangs) return;
+  viewer.status.told = now;
   if (!viewer.delay) return;
   if (viewer.delay < viewer.final_delay) *viewer.delay += kStep * 8 / 108;
   viewer.status.state = MeshStatus::State::kLive;

@@ -33,6 +33,7 @@ struct FakeViewer {
   std::optional<SegmentId> lacks;  // It has nothing from this on.
   bool is_silent = false;          // It hears nobody, and plays on.
   bool tells_stock = false;
+  bool hangs = false;
 };
 
 // A Supply on virtual time, between made-up edges, a made-up viewer and a player that only takes notes.

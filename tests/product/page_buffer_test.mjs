@@ -158,7 +158,19 @@ story("an edge fills a hole that the viewer is stuck at", async (world) => {
   assertSmooth(world);
 });
 
-story("a page that returns to the stream asks for no rung above its viewer's ceiling", async (world) => {
+story("an edge takes over from a worker that hangs", async (world) => {
+  await joinMesh(world, { inHandMs: 2000 });
+  await world.run(1000);
+  assert.equal(world.edges.a.streams.size, 0);
+  world.viewer.status.toldAt = world.now;
+  world.viewer.step = () => {};
+  await world.run(5000);
+  const { played, breaks, now } = world;
+  assert.deepEqual([breaks, played.at(-1).id - played[0].id], [0, played.length - 1]);
+  assert.ok(Math.max(...gapsIn(played), now - played.at(-1).atMs) < 1000);
+});
+
+story("a page that returns to the stream on a full line asks for no rung above its viewer's ceiling", async (world) => {
   const edge = (world.edges.a = new LadderEdge(world));
   const { step } = world.viewer;
   world.open("a", "edge=a");
@@ -167,7 +179,7 @@ story("a page that returns to the stream asks for no rung above its viewer's cei
   world.viewer.playAt(400);
   await world.run(8000);
   assert.equal(edge.streams.size, 0);
-  world.viewer.step = (now) => (step.call(world.viewer, now), (world.viewer.status.ceiling = 3));
+  world.viewer.step = (now) => (step.call(world.viewer, now), Object.assign(world.viewer.status, { ceiling: 3, lineIsFull: true }));
   world.viewer.playAt(null);
   await world.run(1000);
   assert.deepEqual([edge.requests.at(-1).max_height, edge.requests.at(-1).was], ["360", undefined]);

@@ -10,7 +10,7 @@ import { verifierFor } from "./verifier.js";
 
 /**
  * @typedef {{name?: string, maxHeight?: number, hidden?: boolean}} Wish As RungWish in src/protocol/mesh/viewer_types.h.
- * @typedef {{state: string, connected?: boolean, playsStreamed?: boolean, edgeIsLost?: boolean, isStuck?: boolean, lineIsFull?: boolean, inHandMs?: number, needs?: number, ceiling?: number, unheardMs?: number, neighbors?: number, rungs?: {name: string, height: number}[]}} Status A viewer's, as peer.js has it.
+ * @typedef {{state: string, connected?: boolean, playsStreamed?: boolean, edgeIsLost?: boolean, isStuck?: boolean, lineIsFull?: boolean, inHandMs?: number, needs?: number, ceiling?: number, unheardMs?: number, toldAt?: number, neighbors?: number, rungs?: {name: string, height: number}[]}} Status A viewer's, as peer.js has it.
  * @typedef {Uint8Array & {id: bigint, keyframe: boolean, rung?: number, audioOnly?: boolean, ageMs: number, sentMs: number}} Labeled
  * @typedef {EventTarget & {openVideo(): ReadableStream<Labeled>, takeWhole(rung: number, whole: Uint8Array): void, setDelay(leastMs: number, mostMs: number): void, status: Status}} Peer
  */
@@ -180,7 +180,7 @@ export class Supply {
     if (this.#peer && mesh.rungs && names !== this.#viewersLadder) rules.tellLadder("handleViewerLadder", mesh.rungs);
     this.#viewersLadder = names;
     const flags = [mesh.connected, mesh.neighbors, mesh.playsStreamed, mesh.isStuck, mesh.lineIsFull, mesh.edgeIsLost];
-    const verdict = rules.tell("steer", 1 + STATES.indexOf(mesh.state), mesh.unheardMs, mesh.ceiling ?? 0, ...flags.map(Boolean), mesh.inHandMs ?? 0, mesh.needs ?? 0);
+    const verdict = rules.tell("steer", 1 + STATES.indexOf(mesh.state), mesh.toldAt ?? uptime(), mesh.unheardMs, mesh.ceiling ?? 0, ...flags.map(Boolean), mesh.inHandMs ?? 0, mesh.needs ?? 0);
     if (this.#peer && !this.#is("hasViewer")) [this.#peer, this.#turn] = [null, this.#turn + 1];
     const [leastMs, mostMs] = [false, true].map((most) => rules.ask("viewersDelay", most));
     if (mostMs) this.#peer?.setDelay(leastMs, mostMs);

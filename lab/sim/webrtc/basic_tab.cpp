@@ -14,9 +14,14 @@ bool BasicTab::Gathering::note(const Address& server, const Address& seen_as) {
 
 void BasicTab::handle_wakeup(Instant now) {
   now_ = now;
-  if (now >= viewer_.next_wakeup()) viewer_.handle_wakeup(now);
+  const bool is_held = now < held_until_;
+  if (!is_held) {
+    for (auto& [id, message] : std::exchange(unread_, {})) read(id, message);
+    if (now >= viewer_.next_wakeup()) viewer_.handle_wakeup(now);
+  }
   if (now < next_tick_) return;
   next_tick_ = now + kTick;
+  if (is_held) return tick();
   switchboard_.tick(now);
   edge_watch_.tick(now, viewer_, switchboard_);
   viewer_.set_reaches_browsers(switchboard_.reaches_browsers() && !secluded_);
@@ -27,6 +32,7 @@ std::optional<Transmit> BasicTab::poll_transmit(Instant now, ByteSpan buffer) {
   now_ = now;
   switchboard_.set_shard(viewer_.trackers().shard());
   while (outbox_.empty()) {
+    if (now < held_until_) return std::nullopt;
     viewer_.set_held_back(switchboard_.held_back());
     const auto transmit = viewer_.poll_transmit(now, buffer);
     if (!transmit && (!viewer_.finished() || !any_connection())) return std::nullopt;
@@ -74,6 +80,11 @@ void BasicTab::note_open(Id id) {
 
 void BasicTab::deliver(Id id, ByteSpan message) {
   if (message.empty()) return;
+  if (now_ >= held_until_ && unread_.empty()) return read(id, message);
+  unread_.emplace_back(id, Bytes(message.begin(), message.end()));
+}
+
+void BasicTab::read(Id id, ByteSpan message) {
   heard_ = now_;
   // A worker has no stamps from the kernel.
   if (const auto from = switchboard_.handle_message(now_, id, message))

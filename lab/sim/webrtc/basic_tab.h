@@ -20,10 +20,15 @@ class BasicTab : public Node, protected browser::Connections {
   // As Chromium can. Every tab receives it.
   void allow_rtp(bool allowed) { switchboard_.allow_rtp(allowed); }
 
+  // Its worker stands still, and messages wait for it. Its connections go on.
+  void hold_worker(Instant until) { held_until_ = until; }
+
   void handle_wakeup(Instant now) final;
   void handle_stop(Instant now) final { viewer_.handle_stop(now_ = now); }
   [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer) final;
-  [[nodiscard]] Instant next_wakeup() const final { return std::min(viewer_.next_wakeup(), next_tick_); }
+  [[nodiscard]] Instant next_wakeup() const final {
+    return std::min(unread_.empty() ? std::max(viewer_.next_wakeup(), held_until_) : held_until_, next_tick_);
+  }
   [[nodiscard]] bool finished() const final { return viewer_.finished(); }
 
   // A simulated datagram lacks its media, so its size does not tell.
@@ -74,7 +79,11 @@ class BasicTab : public Node, protected browser::Connections {
   Instant now_;
 
  private:
+  void read(Id id, ByteSpan message);
+
   Viewer& viewer_;
+  std::vector<std::pair<Id, Bytes>> unread_;
+  Instant held_until_ = kLongAgo;
   EdgeWatch edge_watch_;
   Instant heard_ = kLongAgo;
   Instant next_tick_ = kLongAgo;

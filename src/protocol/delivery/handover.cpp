@@ -1,6 +1,7 @@
 #include "protocol/delivery/handover.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace mixcast::delivery {
 namespace {
@@ -16,7 +17,28 @@ constexpr Duration kLossWindow = 20s;
 constexpr Duration kLeastLoss = 30s;
 constexpr Duration kMostLoss = 240s;
 
+// A viewer tells its status ten times a second.
+constexpr Duration kLongestMute = 500ms;
+// After a longer step the page itself has stood still, and statuses may be waiting to be read.
+constexpr Duration kLongestStep = 200ms;
+
 }  // namespace
+
+MeshStatus StatusWatch::review(Instant now, MeshStatus status) {
+  const Duration step = std::min(now - std::exchange(reviewed_, now), kLongestStep);
+  if (status.told == kNever) return status;
+  mute_for_ = std::exchange(told_, status.told) == status.told ? mute_for_ + step : 0ms;
+  if (mute_for_ > kLongestMute) {
+    if (status.state == MeshStatus::State::kLive) status.state = MeshStatus::State::kNoVideo;
+    // What it holds is out of reach.
+    status.in_hand = 0ms;
+    status.needs = 0;
+    status.line_is_full = false;
+  } else if (status.heard != kLongAgo) {
+    status.heard += now - status.told;
+  }
+  return status;
+}
 
 Handover::Handover(Instant now, double luck)
     : patience_(kLeastPatience + from_ms(to_ms(kPatienceSpread) * luck)),

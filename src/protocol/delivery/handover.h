@@ -28,6 +28,7 @@ struct MeshStatus {
   bool edge_is_lost = false;
   Duration in_hand{};   // For which it can play on.
   SegmentId needs = 0;  // From where a stream is to go on, since it holds all before. 0 if it holds nothing.
+  Instant told = kNever;  // When the page got this status. All else is as of then. Never, without a viewer.
 
   // Neighbors speak several times a second, with or without video.
   [[nodiscard]] bool is_cut_off(Instant now) const { return now - heard > 500ms || edge_is_lost; }
@@ -37,6 +38,18 @@ struct MeshStatus {
   }
   // Whether it can be trusted to bring the rest of a keyframe interval.
   [[nodiscard]] bool is_sound(Instant now) const { return !is_cut_off(now) && !is_stuck && !plays_streamed; }
+};
+
+// A viewer that has hung says nothing, so its last status would stand for ever.
+class StatusWatch {
+ public:
+  // Ten times a second. Returns what that status is worth by now.
+  [[nodiscard]] MeshStatus review(Instant now, MeshStatus status);
+
+ private:
+  Instant reviewed_ = kLongAgo;
+  Instant told_ = kNever;
+  Duration mute_for_{};  // While the page itself ran.
 };
 
 // Decides whether the mesh carries the video alone, so that the HTTP stream can be closed.

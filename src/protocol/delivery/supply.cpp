@@ -50,17 +50,17 @@ Supply::Supply(Instant now, Driver& driver, bool has_edges)
 
 Supply::Verdict Supply::steer(Instant now, const MeshStatus& mesh) {
   note_lateness(now);
-  mesh_ = mesh;
-  splicer_.set_mesh_is_sound(handover_.carries() || (mesh.is_sound(now) && mesh_has_lead()));
+  mesh_ = status_watch_.review(now, mesh);
+  splicer_.set_mesh_is_sound(handover_.carries() || (mesh_.is_sound(now) && mesh_has_lead()));
   splicer_.tick(now);
   if (has_edges_) review_line(now);
   has_played_ = has_played_ || splicer_.playing(now);
   review_mesh(now);
   if (has_edges_) splicer_.set_least_delay(least_delay());
-  if (handover_.carries() || mesh.state == State::kRefused)
+  if (handover_.carries() || mesh_.state == State::kRefused)
     edges_.close(now);
   else
-    edges_.open(now, mesh.is_cut_off(now) ? 2 : 1);  // The first edge's death may be what has cut it off.
+    edges_.open(now, mesh_.is_cut_off(now) ? 2 : 1);  // The first edge's death may be what has cut it off.
   if (Stream* stream = edges_.current()) steer_rung(now, *stream);
   review_clock(now);
   review_stranding(now);
@@ -225,7 +225,9 @@ void Supply::add_position(Instant now, std::string& options) const {
   if (!next) return;
   const Offer* was = offer_of(choice_.offers(), next->rung);
   if (was == nullptr) was = offer_of(viewers_ladder_, next->rung);
-  const bool stays = was != nullptr && next->id != cut_at_ && next->rung >= ceiling();
+  // Only its own rung can finish a keyframe interval. That is given up for a full line alone.
+  const bool fits = next->rung >= ceiling() || !mesh_.line_is_full;
+  const bool stays = was != nullptr && next->id != cut_at_ && fits;
   add_option(options, stays || next->rung == kWholeStream ? "from" : "switch", next->id);
   if (stays) add_option(options, "was", was->name);
 }
@@ -293,7 +295,7 @@ void Supply::review_clock(Instant now) {
 void Supply::review_stranding(Instant now) {
   if (!is_served() || mesh_.is_sound(now) || mesh_.line_is_full || now - refilled_ < kRefill) return;
   const auto next = splicer_.needed(now, has_viewer_ ? mesh_.needs : 0);
-  if (!next || next->rung < ceiling() || !splicer_.has_other_rung_at(*next)) return;
+  if (!next || !splicer_.has_other_rung_at(*next)) return;
   refilled_ = now;
   edges_.reconnect(now);
 }

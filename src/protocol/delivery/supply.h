@@ -123,6 +123,7 @@ class Supply final : private EdgeChoice::Asker {
   RungChoice choice_;
   Splicer splicer_;
   LineBudget budget_;
+  StatusWatch status_watch_;
   MeshStatus mesh_;
   Offers viewers_ladder_;
 

@@ -10,6 +10,7 @@ constexpr Duration kLongestSuspicion = 5min;
 constexpr double kLossWindow = 128;
 constexpr Duration kLongQueue = 150ms;
 constexpr Duration kStillFull = 1s;
+constexpr Duration kShortestPause = 3 * tuning::kTick;
 
 }  // namespace
 
@@ -17,12 +18,21 @@ LinkTable::LinkTable(const Crypto& crypto, const LinkConfig& config, int seat_co
                      const Transport& own)
     : transport(own), links(crypto, config, seed), seats(seat_count, links.slots()) {}
 
+void LinkTable::note_running(Instant now) {
+  const Instant ran = std::exchange(ran_, now);
+  if (ran == kLongAgo || now - ran < kShortestPause) return;
+  resumed_ = now;
+  paused_for_ = now - ran;
+}
+
 void LinkTable::note_arrival(Instant now, Neighbor& from, ReceiveClock::Arrival arrival) {
   arrival.from = from.id;
   if (const auto stall = clock.note(now, arrival)) seats.note_outage(now - *stall, now);
   const Duration own_delay = clock.own_delay(arrival.at);
   if (own_delay == 0ms) from.path.note_calibrated();
-  if (own_delay > kLongQueue) full_until = arrival.at + kStillFull;
+  // A browser stamps a datagram when it reads it, so its own pause looks like a queue on its line.
+  const bool lay_unread = arrival.at >= resumed_ && arrival.at - arrival.queued < resumed_;
+  if (own_delay - (lay_unread ? paused_for_ : 0ms) > kLongQueue) full_until = arrival.at + kStillFull;
   heard = std::max(heard, arrival.at);
   arrivals_ = std::min(arrivals_ + 1, 64);
   jitter += (from.path.liveness().jitter() - jitter) / arrivals_;

@@ -16,6 +16,8 @@ class LinkTable {
   LinkTable(const Crypto& crypto, const LinkConfig& config, int seat_count, const Seed& seed,
             const Transport& own = kUdp);
 
+  // At each tick and each datagram.
+  void note_running(Instant now);
   void note_arrival(Instant now, Neighbor& from, ReceiveClock::Arrival arrival);
   // For each datagram: how many before it have turned out missing.
   void note_losses(std::int64_t count);
@@ -53,6 +55,9 @@ class LinkTable {
   };
 
   std::vector<Avoided> avoided_;
+  Instant ran_ = kLongAgo;
+  Instant resumed_ = kLongAgo;  // After the host itself last stood still,
+  Duration paused_for_{};       // and for how long.
   Instant losses_count_from_ = kLongAgo;
   int arrivals_ = 0;  // That the jitter is the mean of.
 };

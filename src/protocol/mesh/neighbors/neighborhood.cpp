@@ -460,6 +460,7 @@ void Neighborhood::hold_seat(Instant now, const Neighbor& neighbor) {
 // After a long pause, all that waits in the socket is stale, and its senders may have closed their links
 // since.
 void Neighborhood::wake_up(Instant now) {
+  table_->note_running(now);
   if (ticked_ == kLongAgo || now - ticked_ < tuning::kLease) return;
   while (!open_.empty()) {
     const Neighbor& neighbor = *open_.back();

@@ -91,13 +91,13 @@ TO_PAGE(start) void start(double began) { supply->start(Instant{from_ms(began)})
 TO_PAGE(stop) void stop() { supply->stop(now()); }
 
 TO_PAGE(steer)
-Supply::Verdict steer(MeshStatus::State state, double unheard, Rung ceiling, bool connected,
+Supply::Verdict steer(MeshStatus::State state, double told, double unheard, Rung ceiling, bool connected,
                       bool has_neighbors, bool plays_streamed, bool is_stuck, bool line_is_full,
                       bool edge_is_lost, double in_hand, double needs) {
-  const Instant at = now();
-  return supply->steer(at, {state, unheard < 1e12 ? at - span_of(unheard) : kLongAgo, ceiling, connected,
-                            has_neighbors, plays_streamed, is_stuck, line_is_full, edge_is_lost,
-                            span_of(in_hand), static_cast<SegmentId>(bounded(needs, 0x1p53))});
+  const Instant told_at{from_ms(told)};
+  return supply->steer(now(), {state, unheard < 1e12 ? told_at - span_of(unheard) : kLongAgo, ceiling,
+                               connected, has_neighbors, plays_streamed, is_stuck, line_is_full, edge_is_lost,
+                               span_of(in_hand), static_cast<SegmentId>(bounded(needs, 0x1p53)), told_at});
 }
 TO_PAGE(handleWakeup) void handle_wakeup() { supply->handle_wakeup(now()); }
 TO_PAGE(nextWakeup) double next_wakeup() { return to_ms(supply->next_wakeup().time_since_epoch()); }
