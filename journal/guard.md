@@ -104,8 +104,46 @@ It needs a train of twice the mean, which is about 4.6 Mbit/s. The fastest recen
 So the guard cuts whenever TCP's overflows meet a stretch without proof, and a paced link never proves room again. Nothing was changed.
 To try, in this order: give the model small keyframes; count the trains of one address together; let a limited link send one train of 30 ms every few seconds.
 
+## Lanes move, and nothing is held back
+
+The price above broke promise 3 in plain use: [an upload at the venue starved every viewer](bugs/guard-starves-the-only-path.md). Video outranks fairness, so all figures above for an only path are history.
+
+| Option | Verdict |
+| --- | --- |
+| Tell the origin's own line with fewer than four links | It mends one case. A single edge has no second link to compare, and the bottleneck may be anywhere |
+| Evict as before, but never below the lowest rung | The sender cannot know whether another supplier will take the order. A refusal there leaves a gap |
+| Pace, but never under 1.3 times the mean rate | A scene that doubles the bitrate, or the repairs after a dip, would starve as before |
+| Add a toll to the lane's offered age, with no change of the wire | An age ends at 1,016 ms, which in a shard does not beat the edge's toll. Repairs and children read that age too |
+| **A bit in the grant, and the receiver moves the lane if it can** | A move has no gap, and the receiver alone knows its other offers. Pacing, eviction and the limit on repairs are deleted |
+
+Only the last was built. The others fell on reading.
+
+Real processes with a stream of 2.5 Mbit/s at 60 ms, beside two CUBIC flows on the origin's line, one run each. The viewers are a native one and a page without UDP.
+
+| Line, buffer, edges | Missed before, % | Missed now | TCP before, kbit/s | TCP now |
+| --- | --- | --- | --- | --- |
+| 8,000, 200 ms, two | 33, 45 | 0, 0 | 4,546 | 2,260 |
+| 4,000, 25 ms, one | 34, 43 | 0, 0 | 2,211 | 923 |
+
+After a dip of the first line to 1,000 kbit/s for 8 s, the last missed frame was born 9.4 and 10.8 s after its end. Now it is 1.5 and 2.7 s.
+
+Where lanes have another way, TCP keeps its half. Simulated with `tests/transport/bottleneck.h`, a stream of 80% of the line, the worst of five seeds:
+
+| TCP's share | One link, 25 ms | One link, 200 ms | Six links, 25 ms | Six links, 200 ms |
+| --- | --- | --- | --- | --- |
+| Lanes can move | 0.54 | 0.57 | 0.71 | 0.76 |
+| They cannot (one seed) | 0.26 | 0.26 | 0.14 | 0.20 |
+
+Whole meshes, simulated: one to four edges, streams of 1 and 2.5 Mbit/s, and an origin's line of 1.3, 1.6 and 2.5 times its feeds, beside one upload.
+Without a ladder and with up to three edges, all 18 runs broke promise 3 before. One does now, and does so without the upload too.
+A ladder of 2.5 Mbit/s broke it in all 9 such runs, with 11 to 49% missed, and now in 2, with 0.2 and 1.7%. A ladder of 1 Mbit/s misses video on those lines with or without an upload.
+
+- **Wrong guess: a lane that is asked to move will.** Two viewers stayed with the origin, since a queue on the path of all their lanes looked like their own downlink's, and a full downlink moves no lane. A lane that yields now moves all the same.
+- **What the pace was good for.** It smoothed keyframes that overflowed a buffer of 25 ms, and then no further cut came. Now such a link gives up a quarter of its lanes if it can (simulated, at 70% of the line).
+
 ## Not solved
 
+- An only path leaves TCP what is left, even if the event has a lower rung.
 - A short buffer on a fast, long path. With 25 ms at 110 ms, TCP kept 0.14 of 20 Mbit/s beside one link, and 0.22 of 5 Mbit/s beside six (simulated). It backs off so far that we lose too seldom to notice.
 - A flow that keeps a queue in the middle and never overflows it, as BBR may. Lanes then move away only because they are late.
 - A bottleneck that many links of one server share: each yields by itself, as so many TCP flows would.
