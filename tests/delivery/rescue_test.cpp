@@ -43,19 +43,21 @@ TEST(Rescue, ALongerSilenceIsBridgedInTime) {
   }
 }
 
-// As when the fan has just picked the lower rung.
-TEST(Rescue, FinishesTheKeyframeIntervalThoughTheViewerWasAboutToStepDown) {
-  for (Duration phase = 0ms; phase < 1s; phase += 100ms) {
-    World world{2, true};
-    world.viewer.lacks = settle(world, phase);
-    world.viewer.tells_stock = false;
-    world.viewer.status.needs = *world.viewer.lacks;
-    world.viewer.status.ceiling = kSmall;
-    world.viewer.status.edge_is_lost = true;
-    world.run_for(6s);
+TEST(Rescue, FinishesTheKeyframeIntervalThoughTheFanHasJustWishedForALowerRung) {
+  for (const Wish& wish : {Wish{.name = "small"}, Wish{.max_height = 360}}) {
+    for (Duration phase = 0ms; phase < 1s; phase += 100ms) {
+      World world{2, true};
+      world.viewer.lacks = settle(world, phase);
+      world.viewer.tells_stock = false;
+      world.viewer.status.needs = *world.viewer.lacks;
+      world.supply().set_wish(wish);
+      world.viewer.status.ceiling = kSmall;
+      world.viewer.status.edge_is_lost = true;
+      world.run_for(6s);
 
-    EXPECT_TRUE(world.is_smooth()) << to_ms(phase);
-    EXPECT_EQ(world.shown.back().rung, kSmall);
+      EXPECT_TRUE(world.is_smooth()) << to_ms(phase);
+      EXPECT_EQ(world.shown.back().rung, kSmall);
+    }
   }
 }
 

@@ -125,7 +125,7 @@ TEST(Rungs, AMeshInAnotherTakesOverWithoutAGlitch) {
   }
 }
 
-TEST(Rungs, APageThatReturnsToTheStreamOnAFullLineAsksForNoneAboveItsViewersCeiling) {
+TEST(Rungs, APageThatReturnsToTheStreamAsksForNoneAboveItsViewersCeiling) {
   World world{1, true};
   world.ladder = ladder();
   world.run_for(1s);
@@ -134,7 +134,6 @@ TEST(Rungs, APageThatReturnsToTheStreamOnAFullLineAsksForNoneAboveItsViewersCeil
   world.run_for(8s);
   ASSERT_EQ(world.open_streams(), 0);
   world.viewer.status.ceiling = kSmall;
-  world.viewer.status.line_is_full = true;
   world.cut_viewer_off();
   world.run_for(1s);
 

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/mesh/uplink/uplink.h"
+#include "tests/mesh/stranger.h"
 
 namespace mixcast {
 namespace {
@@ -30,6 +31,24 @@ TEST(Lag, APauseIsNoStrain) {
   Instant now;
   run(lag, now, 2s, 1);
   EXPECT_EQ(lag.strain(), 0ms);
+}
+
+// A browser's worker stamps datagrams when it reads them.
+TEST(Lag, DatagramsThatWaitedForUsAreNoSignOfAFullLine) {
+  for (const bool we_ran : {false, true}) {
+    Instant now{1h};
+    Neighborhood neighbors{lab::stand_in_crypto(), {.max_links = 8}, INT_MAX, {}};
+    Stranger supplier{now, neighbors};
+    for (int tick = 0; tick < 65; ++tick) {
+      now += tuning::kTick;
+      if (tick < 50 || we_ran) neighbors.tick(now);
+      if (tick < 50) supplier.send_keepalive(now);
+    }
+    for (Duration waited = 280ms; waited >= 0ms; waited -= tuning::kTick)
+      supplier.send_keepalive(now, false, waited);
+
+    EXPECT_EQ(neighbors.full(), we_ran);
+  }
 }
 
 TEST(Lag, AnUplinkStaysFullBetweenLongTurns) {

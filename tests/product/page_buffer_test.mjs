@@ -170,7 +170,7 @@ story("an edge takes over from a worker that hangs", async (world) => {
   assert.ok(Math.max(...gapsIn(played), now - played.at(-1).atMs) < 1000);
 });
 
-story("a page that returns to the stream on a full line asks for no rung above its viewer's ceiling", async (world) => {
+story("a page that returns to the stream asks for no rung above its viewer's ceiling", async (world) => {
   const edge = (world.edges.a = new LadderEdge(world));
   const { step } = world.viewer;
   world.open("a", "edge=a");
@@ -179,7 +179,7 @@ story("a page that returns to the stream on a full line asks for no rung above i
   world.viewer.playAt(400);
   await world.run(8000);
   assert.equal(edge.streams.size, 0);
-  world.viewer.step = (now) => (step.call(world.viewer, now), Object.assign(world.viewer.status, { ceiling: 3, lineIsFull: true }));
+  world.viewer.step = (now) => (step.call(world.viewer, now), (world.viewer.status.ceiling = 3));
   world.viewer.playAt(null);
   await world.run(1000);
   assert.deepEqual([edge.requests.at(-1).max_height, edge.requests.at(-1).was], ["360", undefined]);

@@ -18,7 +18,7 @@ struct MeshStatus {
 
   State state = State::kNoVideo;
   Instant heard = kLongAgo;     // From any host.
-  Rung ceiling = kWholeStream;  // The highest rung that it has found the downlink to carry.
+  Rung ceiling = kWholeStream;  // The highest rung that its wish and the downlink allow.
   bool connected = false;
   bool has_neighbors = false;
   // As viewer/wasm/stream_backing.h and edge_watch.h judge them.

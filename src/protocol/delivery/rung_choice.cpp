@@ -74,6 +74,11 @@ Rung RungChoice::wanted() const {
   return rung != kWholeStream ? rung : highest(std::max(base_, cap_), wish_.max_height, kAnyRate);
 }
 
+Rung RungChoice::wished() const {
+  const Rung rung = named();
+  return rung != kWholeStream ? rung : highest(kTopRung, wish_.max_height, kAnyRate);
+}
+
 std::string RungChoice::options() const {
   const Rung rung = wanted();
   const Offer* offer = offer_of(offers_, rung);

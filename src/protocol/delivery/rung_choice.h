@@ -51,7 +51,9 @@ class RungChoice {
 
   // kWholeStream without a ladder.
   [[nodiscard]] Rung wanted() const;
-  // Those of a request for it. Only a rung that is not named lets a busy server send a lower one.
+  // The highest that the wish alone allows.
+  [[nodiscard]] Rung wished() const;
+  // Those of a request for wanted(). Only a rung that is not named lets a busy server send a lower one.
   [[nodiscard]] std::string options() const;
   // The highest rung that a viewer may join beside the stream, on a downlink of that bandwidth. Null without
   // a ladder.

@@ -225,9 +225,7 @@ void Supply::add_position(Instant now, std::string& options) const {
   if (!next) return;
   const Offer* was = offer_of(choice_.offers(), next->rung);
   if (was == nullptr) was = offer_of(viewers_ladder_, next->rung);
-  // Only its own rung can finish a keyframe interval. That is given up for a full line alone.
-  const bool fits = next->rung >= ceiling() || !mesh_.line_is_full;
-  const bool stays = was != nullptr && next->id != cut_at_ && fits;
+  const bool stays = was != nullptr && next->id != cut_at_ && may_finish(next->rung);
   add_option(options, stays || next->rung == kWholeStream ? "from" : "switch", next->id);
   if (stays) add_option(options, "was", was->name);
 }
@@ -295,7 +293,7 @@ void Supply::review_clock(Instant now) {
 void Supply::review_stranding(Instant now) {
   if (!is_served() || mesh_.is_sound(now) || mesh_.line_is_full || now - refilled_ < kRefill) return;
   const auto next = splicer_.needed(now, has_viewer_ ? mesh_.needs : 0);
-  if (!next || !splicer_.has_other_rung_at(*next)) return;
+  if (!next || !may_finish(next->rung) || !splicer_.has_other_rung_at(*next)) return;
   refilled_ = now;
   edges_.reconnect(now);
 }
@@ -340,6 +338,11 @@ Supply::Verdict Supply::verdict(Instant now) const {
   if (mesh_.connected || mesh_.state == State::kBadLink) return Verdict::kAsViewer;
   if (is_served() || (edges_.refused() && edges_.any_says(Reason::kWaiting))) return Verdict::kNoVideoYet;
   return edges_.refused() && edges_.any_says(Reason::kFull) ? Verdict::kFull : Verdict::kUnconnected;
+}
+
+// Only its own rung can finish a keyframe interval. That is given up for the downlink, and not for a wish.
+bool Supply::may_finish(Rung rung) const {
+  return rung >= ceiling() || (ceiling() <= choice_.wished() && !mesh_.line_is_full);
 }
 
 // Whether a stream could still fill the viewer's first hole. A joiner's page has little delay yet.

@@ -110,6 +110,7 @@ class Supply final : private EdgeChoice::Asker {
   void change_rung(Instant now, Stream& stream);
   [[nodiscard]] Verdict verdict(Instant now) const;
   [[nodiscard]] Rung ceiling() const { return handover_.has_carried() ? mesh_.ceiling : kWholeStream; }
+  [[nodiscard]] bool may_finish(Rung rung) const;
   [[nodiscard]] bool mesh_has_lead() const;
   [[nodiscard]] Duration in_hand(Instant now) const;
   [[nodiscard]] Duration least_delay() const;
