@@ -7,6 +7,7 @@ import { Report } from "./report.js";
 import { storage } from "./storage.js";
 import { Strain } from "./strain.js";
 import { Supply } from "./stream/supply.js";
+import { uptime } from "./time.js";
 import { viewerCode } from "./viewer_code.js";
 
 /**
@@ -184,7 +185,7 @@ export class Reception {
 
   /** @param {MeshStatus} status */
   #noteStatus(status) {
-    this.#meshStatus = status;
+    this.#meshStatus = { ...status, toldAt: uptime() };
     if (status.state === "broken") {
       const count = this.#breakage.count + 1;
       this.#peer = null;

@@ -35,6 +35,7 @@ class Page {
       window: { get parent() { return this; } },
       location: { href: "https://standby.example.org/" },
       performance: { now: () => this.#now },
+      uptime: () => this.#now,
       addEventListener: nothing,
       setInterval: (tick) => (this.#tick = tick),
       byId: nothing,
