@@ -34,8 +34,8 @@ TEST(Noise, SendsTheVeryBytesThatAnotherImplementationDoes) {
   const Noise::Answer answer = answerer.answer(offer.greeting, {.slot = 0x405, .generation = 6}).value();
   EXPECT_EQ(to_hex(answer.reply),
             "82b6b034e186650783bbf9749e1d59224984e062a0a78a9f4bd0bee73907174625fd0dc49b9baf65db33ce1a02b7fb96"
-            "c0b3d4be6437772d945e5ffffeea4a6326d908df2c9046fa92986f512bdec6632457e65d327f84ebcaaa4b192ac32bad"
-            "cdeddc");
+            "c0b3d4be6437772d945e5ffffeea4a639468d1d5c4a66622acacde0d52cf38b72457e6af908b7ffe6d36688a20e08c81"
+            "5d3201");
 
   Session forth{dialer.finish(offer, answer.reply, answerer.self()).value()};
   EXPECT_EQ(next_message(forth), "4605040000d69bc628710ead32beb221c7dcaf0c0dff8c2ffced6720");

@@ -10,7 +10,7 @@ from dissononce.extras.meta.protocol.factory import NoiseProtocolFactory
 from dissononce.dh.private import PrivateKey
 
 PROTOCOL = NoiseProtocolFactory().get_noise_protocol("Noise_IX_25519_AESGCM_SHA256")
-PROLOGUE = bytes([7]) + bytes([7] * 32)  # The protocol version, and the channel id.
+PROLOGUE = bytes([8]) + bytes([7] * 32)  # The protocol version, and the channel id.
 
 
 def host(seed, dials):
