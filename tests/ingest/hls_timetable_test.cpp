@@ -49,6 +49,35 @@ TEST_F(HlsTimetable, APackagerThatHasLostTimeIsLiveAgain) {
   EXPECT_EQ(place(1, 112s, 54s), 113s);
 }
 
+TEST_F(HlsTimetable, ASegmentThatSpansAnOutageAddsNoDelay) {
+  EXPECT_EQ(place(0, 100s, 50s), 101s);
+  const Download outage{.duration = 18s, .target = 18s};
+  EXPECT_EQ(timetable_.place(Instant{118s}, outage, 52 * 90'000).at, Instant{103s});
+  const Download next{.duration = 2s, .target = 18s};
+  EXPECT_EQ(timetable_.place(Instant{120s}, next, 70 * 90'000).at, Instant{121s});
+  EXPECT_EQ(timetable_.place(Instant{122s}, next, 0).at, Instant{123s});
+}
+
+TEST_F(HlsTimetable, ReturnsToLiveWhenAPackagerHasCaughtUpGradually) {
+  EXPECT_EQ(place(0, 100s, 0s), 101s);
+  Duration delay{};
+  for (Duration stamp = 2s; stamp <= 36s; stamp += 2s) {
+    const Duration now = std::max<Duration>(116s + (stamp - 2s) / 3, 100s + stamp);
+    delay = place(0, now, stamp);
+    delay -= timetable_.advance() + now;
+    EXPECT_GE(delay, 1s);
+  }
+  EXPECT_LE(delay, 2s) << "It caught up 14 s ago.";
+}
+
+TEST_F(HlsTimetable, KeepsItsDelayForSegmentsThatComeEarlyByTurns) {
+  for (int number = 0; number < 100; ++number) {
+    const Duration late = number % 3 == 0 ? 1800ms : 0ms;
+    ASSERT_EQ(place(0, 100s + number * 2s + late, number * 2s), 102800ms + number * 2s);
+  }
+  EXPECT_EQ(timetable_.advance(), 0s);
+}
+
 TEST_F(HlsTimetable, KeepsItsPaceForDaysThoughTimestampsWrap) {
   for (Duration time = 0s; time < 60h; time += 2s) {
     for (const std::size_t track : {0, 1}) ASSERT_EQ(place(track, 100s + time, time), 101s + time);

@@ -31,6 +31,16 @@ TEST_F(Placing, BreaksAreClosedUpInBothDirections) {
   EXPECT_EQ(run_from(50'000'000, 0).first, first + 60 * kFrame);
 }
 
+TEST_F(Placing, APackagersTrackThatBeginsLateIsInStep) {
+  const std::int64_t shift = timeline.place(0, 900'000, 900'000);
+  for (const std::int64_t start : {900'000 + kFrame, 50'000'000L}) {
+    for (std::int64_t time = start; time < start + 400 * kFrame; time += kFrame)
+      std::ignore = timeline.place(0, time, time);
+  }
+  for (std::int64_t time = 900'000; time < 900'000 + 400 * kFrame; time += kFrame)
+    ASSERT_EQ(timeline.place_late(1, time, time), shift);
+}
+
 TEST_F(Placing, EachEncoderKeepsItsOwnLagOfSound) {
   for (const std::int64_t lag : {0, 40'000, -9'000, 300'000}) {
     const auto [picture, sound] = run_from(900'000, lag);

@@ -63,7 +63,8 @@ std::int64_t Timeline::place(int track_number, std::int64_t dts, std::int64_t pt
 
 std::optional<std::int64_t> Timeline::place_late(int track_number, std::int64_t dts, std::int64_t pts) {
   const auto found = tracks_.find(track_number);
-  if (found == tracks_.end() || end_ - found->second.end <= kLongestStep) return std::nullopt;
+  if (found == tracks_.end()) return begin_late(track_number, dts);
+  if (end_ - found->second.end <= kLongestStep) return std::nullopt;
   Track& track = found->second;
   std::vector<std::int64_t> shifts{track.placed - track.dts, shift_};
   shifts.insert(shifts.end(), earlier_shifts_.rbegin(), earlier_shifts_.rend());
@@ -79,6 +80,21 @@ std::optional<std::int64_t> Timeline::place_late(int track_number, std::int64_t 
   track.end = std::max(
       track.end, track.placed + std::clamp<std::int64_t>(unwrap(pts - dts), 0, kLongestStep) + track.step);
   return track.placed - dts;
+}
+
+// It belongs to the earliest part whose shift puts it inside the recording.
+std::optional<std::int64_t> Timeline::begin_late(int track_number, std::int64_t dts) {
+  const auto placed_by = [&](std::int64_t shift) { return end_ + unwrap(dts + shift - end_); };
+  if (expects_break_ || std::abs(placed_by(shift_) - end_) <= kWidestSkew) return std::nullopt;
+  std::vector<std::int64_t> shifts{earlier_shifts_.begin() + 1, earlier_shifts_.end()};
+  shifts.push_back(shift_);
+  const auto fitting = std::ranges::find_if(
+      shifts, [&](auto shift) { return placed_by(shift) >= 0 && placed_by(shift) < end_; });
+  if (fitting == shifts.end()) return std::nullopt;
+  const std::int64_t placed = placed_by(*fitting);
+  tracks_[track_number] = {
+      .dts = dts, .placed = placed, .apart = unwrap(placed - dts - shift_), .end = placed + 1, .part = part_};
+  return placed - dts;
 }
 
 void Timeline::expect_break(int track, int leader) {

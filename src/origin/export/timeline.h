@@ -22,7 +22,7 @@ class Timeline {
   [[nodiscard]] std::int64_t place(int track, std::int64_t dts, std::int64_t pts, std::int64_t pause = 0,
                                    bool unbroken = true);
   // The same where all tracks have one clock and the same breaks, but any may come late. Nothing unless this
-  // one is late, and goes on where it was.
+  // one is late, and goes on where it was, or begins in the past.
   [[nodiscard]] std::optional<std::int64_t> place_late(int track, std::int64_t dts, std::int64_t pts);
   // Before place(): that packet comes just before a break in the `leader`. A track that is new or has been
   // absent cannot show the break itself.
@@ -42,6 +42,7 @@ class Timeline {
     int part = -1;  // The latest in which it had a packet.
   };
 
+  [[nodiscard]] std::optional<std::int64_t> begin_late(int track, std::int64_t dts);
   void delay_part(std::int64_t ticks);
 
   std::map<int, Track> tracks_;

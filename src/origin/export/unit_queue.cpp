@@ -145,7 +145,7 @@ UnitQueue::Entry* UnitQueue::push(AccessUnit unit) {
   const bool follows_seam = unit.pid == reader_.video_pid() && std::exchange(follows_seam_, false);
   Entry& entry = entries_.emplace_back(
       Entry{std::move(unit), tables_, born_, track.pes_stream, 0, unbroken, follows_tables_, follows_seam});
-  entry.may_be_late = is_received_ && unbroken;
+  entry.may_be_late = is_received_ && (unbroken || !track.dts);
   return &entry;
 }
 

@@ -18,6 +18,7 @@ struct Download {
   std::string url;
   std::string playlist_url;  // After any redirects.
   Bytes bytes;               // The packager's if it is carried, and else MPEG-TS in the clear.
+  std::string lacking;       // What repacking has left out of it, in words.
   Duration duration{};
   Duration target{};       // The longest that any track's playlist allows.
   Duration behind{};       // How long the segments after it play, which are listed already.
@@ -36,12 +37,14 @@ class Muxer {
 
   virtual ~Muxer() = default;
 
-  // After a failure it is of no more use.
+  // A failure says why some or all of the segment is lost.
   virtual Result<> add(Instant now, Download download) = 0;
   // The TS packets whose order is settled. They may be due later.
   [[nodiscard]] virtual std::vector<Paced> poll(Instant now) = 0;
   // Also those that could wait, and that a recording needs.
   [[nodiscard]] virtual std::vector<Paced> flush(Instant now) { return poll(now); }
+  // By how much it has put all its times forward so far, to be live again. That goes for what is out too.
+  [[nodiscard]] virtual Duration advance() const { return {}; }
   [[nodiscard]] virtual Instant next_wakeup() const = 0;
   [[nodiscard]] virtual bool is_empty() const = 0;
   // Only a packager that outruns real time fills it.

@@ -15,7 +15,8 @@ namespace {
 constexpr std::size_t kMostPlaylistBytes = 16 << 20;
 constexpr std::size_t kMostWaiting = 8;
 constexpr Duration kPlaylistPatience = 4s;
-constexpr Duration kPollPeriod = 200ms;  // While a segment is due. Each wait adds to every viewer's delay.
+constexpr Duration kSegmentPatience = 5s;  // Besides two target durations.
+constexpr Duration kPollPeriod = 200ms;    // While a segment is due. Each wait adds to every viewer's delay.
 constexpr Duration kIdlePeriod = 1s;
 constexpr int kStallTargets = 3;
 constexpr std::size_t kSegmentsRemembered = 64;
@@ -60,7 +61,7 @@ Result<> check(const Playlist& playlist, const Wishes& wishes) {
 }
 
 std::optional<std::int64_t> newest_of_all(const Site& site, const Lineup& lineup) {
-  http::Downloader downloader{{}};
+  http::Downloader downloader{site.session, {}};
   std::set<std::int64_t> newest;
   for (std::string ignored; const Track& track : lineup.tracks) {
     const auto playlist = fetch_playlist(downloader, track.uri, site.wishes, ignored);
@@ -108,7 +109,11 @@ tl::expected<Playlist, Trouble> fetch_playlist(http::Downloader& downloader, con
 class Follower::TrackFollower {
  public:
   TrackFollower(Follower& owner, std::size_t track, Cursor cursor, const std::stop_token& stop)
-      : owner_(owner), track_(track), stop_(stop), downloader_(stop), cursor_(std::move(cursor)) {}
+      : owner_(owner),
+        track_(track),
+        stop_(stop),
+        downloader_(owner.site_.session, stop),
+        cursor_(std::move(cursor)) {}
 
   void run() {
     while (!stop_.stop_requested()) {
@@ -175,6 +180,10 @@ class Follower::TrackFollower {
       auto download = entry.is_gap ? fail("the playlist marks it as a gap") : fetch(entry, playlist.target);
       if (!download && !entry.is_gap) {
         failing_since_ = std::min(failing_since_, host_now());
+        if (host_now() >= next_renewal_) {
+          next_renewal_ = host_now() + kIdlePeriod;
+          renew_url();
+        }
         if (!may_give_up(entry, playlist)) return false;
         download = fetch(entry, playlist.target);  // The server may have come back just now.
       }
@@ -188,6 +197,8 @@ class Follower::TrackFollower {
       }
       failing_since_ = kNever;
       if (is_repeat(*download)) continue;
+      if (!download->lacking.empty())
+        owner_.lose_(fmt::format("part of the segment {}: {}", download->name, download->lacking));
       const bool follows_break = std::exchange(has_break_, false);
       download->behind = behind;
       download->listed = entry.sequence - playlist.entries.front().sequence + 1;
@@ -223,7 +234,7 @@ class Follower::TrackFollower {
   Result<Bytes> download(const Resource& resource, Duration target) {
     return http::resolve_url(base_, resource.uri)
         .and_then([&](const std::string& url) {
-          return downloader_.get(url, resource.range, kMostSegmentBytes, kPlaylistPatience + 2 * target);
+          return downloader_.get(url, resource.range, kMostSegmentBytes, kSegmentPatience + 2 * target);
         })
         .map([](http::Downloader::File file) { return std::move(file.bytes); });
   }
@@ -231,15 +242,20 @@ class Follower::TrackFollower {
   Result<Download> fetch(const Entry& entry, Duration target) {
     const Opener::Fetch get = [&](const Resource& resource) { return download(resource, target); };
     if (entry.is_discontinuous || has_break_ || went_back_ != Back::kNo)
-      opener_ = {};  // A new file may have an old name.
-    const auto if_whole = [&](Bytes bytes) { return framing_.pass(host_now(), entry, std::move(bytes)); };
+      opener_.forget();  // A new file may have an old name.
+    const auto if_whole = [&](Bytes bytes) {
+      return framing_.pass(host_now(), entry, std::move(bytes)).map([](Bytes whole) {
+        return Opener::Opened{std::move(whole)};
+      });
+    };
     return (owner_.site_.wishes.is_carried ? get(entry.media).and_then(if_whole) : opener_.open(entry, get))
-        .map([&](Bytes bytes) {
+        .map([&](Opener::Opened opened) {
           return Download{.track = track_,
                           .name = entry.media.name(),
                           .url = http::resolve_url(base_, entry.media.uri).value_or(""),
                           .playlist_url = base_,
-                          .bytes = std::move(bytes),
+                          .bytes = std::move(opened.packets),
+                          .lacking = std::move(opened.lacking),
                           .duration = entry.duration};
         });
   }
@@ -304,6 +320,7 @@ class Follower::TrackFollower {
   std::deque<std::pair<std::string, std::size_t>> had_;  // Each segment's name and digest.
   Instant grown_at_ = host_now();
   Instant failing_since_ = kNever;
+  Instant next_renewal_ = kLongAgo;
   Instant next_complaint_ = kLongAgo;
 };
 

@@ -14,6 +14,7 @@ namespace mixcast::ingest::hls {
 struct Site {
   std::string url;
   Wishes wishes;
+  std::shared_ptr<http::Session> session = std::make_shared<http::Session>(url);
 };
 
 struct Trouble {

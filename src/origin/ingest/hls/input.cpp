@@ -60,7 +60,7 @@ bool write_settled(Muxer& muxer, Stage::Turn& turn, Stage& stage, Instant& last_
 }
 
 // Until the master playlist has other tracks, and all that had come is out.
-Result<> publish(Follower& follower, Muxer& muxer, const std::string& who, Stage& stage) {
+void publish(Follower& follower, Muxer& muxer, const std::string& who, Stage& stage) {
   std::unique_ptr<Stage::Turn> turn;
   Instant given_up_at = kLongAgo;
   Instant last_due = kLongAgo;
@@ -70,17 +70,14 @@ Result<> publish(Follower& follower, Muxer& muxer, const std::string& who, Stage
       given_up_at = host_now() + 3 * download->target + kYieldAfterSilence;
       download->is_spare = standby_is_announced(STDOUT_FILENO);
       const std::string name = download->name;
-      if (auto added = muxer.add(host_now(), std::move(*download)); !added) {
-        stage.lose("the segment " + name);
-        return added;
-      }
+      if (auto added = muxer.add(host_now(), std::move(*download)); !added)
+        stage.lose(fmt::format("the segment {}: {}", name, added.error()));
       if (!turn) turn = stage.claim(who, [] {});
     }
     holds_some = turn && write_settled(muxer, *turn, stage, last_due);
     if (!turn || holds_some) continue;
     if (follower.has_ended() || host_now() > given_up_at) turn.reset();
   }
-  return {};
 }
 
 }  // namespace
@@ -88,7 +85,7 @@ Result<> publish(Follower& follower, Muxer& muxer, const std::string& who, Stage
 Result<> follow_hls(const std::string& url, bool is_carried, Stage& stage) {
   const InputPlan& plan = stage.plan();
   const Site site{url, {is_carried, !plan.renditions.empty(), plan.programs, plan.rung_names}};
-  http::Downloader downloader{{}};
+  http::Downloader downloader{site.session, {}};
   const auto first = probe(downloader, site);
   if (!first && first.error().is_refusal) return fail("{}", first.error().why);
   tell("ready: following the playlist");
@@ -101,8 +98,7 @@ Result<> follow_hls(const std::string& url, bool is_carried, Stage& stage) {
       muxer = std::make_unique<Wrapper>(host_now(), wall_clock(), lineup);
     else
       muxer = std::make_unique<Interleaver>(lineup);
-    if (auto published = publish(follower, *muxer, http::public_part(url), stage); !published)
-      return published;
+    publish(follower, *muxer, http::public_part(url), stage);
     tell("the master playlist has changed");
   }
 }

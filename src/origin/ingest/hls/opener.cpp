@@ -3,9 +3,11 @@
 #include <openssl/evp.h>
 #include <sys/mman.h>
 
+#include "base/crypto/base64.h"
 #include "media/ts_packet.h"
 #include "origin/ingest/ffmpeg_command.h"
 #include "origin/ingest/hls/download.h"
+#include "origin/ingest/hls/mp4_segment.h"
 
 namespace mixcast::ingest::hls {
 namespace {
@@ -37,6 +39,16 @@ Result<Bytes> decrypt(const Bytes& secret, const Bytes& key, const Block& iv) {
   return clear;
 }
 
+// A playlist may hold a key or an init segment itself (RFC 2397).
+Result<Bytes> fetch_or_read(const Resource& resource, const Opener::Fetch& fetch) {
+  constexpr std::string_view kBase64 = ";base64,";
+  if (!resource.uri.starts_with("data:")) return fetch(resource);
+  const std::size_t at = resource.uri.find(kBase64);
+  auto bytes = at != std::string::npos ? from_base64(resource.uri.substr(at + kBase64.size())) : std::nullopt;
+  if (!bytes) return fail("a data: URI of its playlist is not base64");
+  return std::move(*bytes);
+}
+
 // Packed audio has its first timestamp in an ID3 tag, which FFmpeg does not heed.
 std::optional<std::int64_t> packed_start(ByteView bytes) {
   constexpr char kOwner[] = "com.apple.streaming.transportStreamTimestamp";
@@ -50,17 +62,19 @@ std::optional<std::int64_t> packed_start(ByteView bytes) {
 
 std::string path_of(const Fd& file) { return fmt::format("/proc/self/fd/{}", file.get()); }
 
-// Files in memory spare us the threads that pipes would need.
-Result<Bytes> repack(const Bytes& bytes) {
+// Files in memory spare us the threads that pipes would need. The pictures get earlier times by `sooner_s`.
+Result<Bytes> repack(const Bytes& bytes, double sooner_s = 0) {
+  constexpr std::string_view kInput = "-format_whitelist mov,aac,mp3,ac3,eac3 -i /dev/stdin";
   const auto start = packed_start(bytes);
   const Fd input{memfd_create("segment", MFD_CLOEXEC)};
   const Fd output{memfd_create("repacked", MFD_CLOEXEC)};
   Pipe log = Pipe::open();
   if (!input || !output || !write_all(input.get(), bytes)) return fail_errno("cannot hold it in memory");
-  Command command = ffmpeg(
-      {split("-copyts -format_whitelist mov,aac,mp3,ac3,eac3 -i /dev/stdin -map 0:V? -map 0:a? -c copy"),
-       split("-mpegts_copyts 1 -avoid_negative_ts disabled -output_ts_offset"),
-       {fmt::format("{}us", start.value_or(0) * 1'000'000 / kTsTicksPerSecond)}});
+  Command command =
+      ffmpeg({split(fmt::format("-timelimit 20 -copyts {0} -itsoffset -{1:.6f} {0}", kInput, sooner_s)),
+              split("-map 1:V? -map 0:a? -c copy -copyinkf"),
+              split("-mpegts_copyts 1 -avoid_negative_ts disabled -output_ts_offset"),
+              {fmt::format("{}us", start.value_or(0) * 1'000'000 / kTsTicksPerSecond)}});
   command.input = input.get();
   command.output = output.get();
   command.errors = log.writing.get();
@@ -84,30 +98,46 @@ Result<> check_opening(const Entry& entry) {
   return {};
 }
 
-Result<Bytes> Opener::open(const Entry& entry, const Fetch& fetch) {
+Result<Opener::Opened> Opener::open(const Entry& entry, const Fetch& fetch) {
   if (const auto checked = check_opening(entry); !checked) return tl::unexpected{checked.error()};
   if (entry.init && (!init_ || init_->from != *entry.init)) {
     auto init = fetch_clear(*entry.init, entry.sequence, fetch);
-    if (!init) return init;
+    if (!init) return tl::unexpected{init.error()};
     init_ = {*entry.init, std::move(*init)};
   }
-  return fetch_clear(entry.media, entry.sequence, fetch).and_then([&](Bytes bytes) -> Result<Bytes> {
-    if (entry.init) bytes.insert(bytes.begin(), init_->bytes.begin(), init_->bytes.end());
+  auto opened = fetch_clear(entry.media, entry.sequence, fetch).and_then([&](Bytes bytes) -> Result<Opened> {
     if (bytes.empty()) return fail("it is empty");
-    if (bytes.front() != kTsSyncByte) return repack(bytes);
+    if (entry.init) bytes.insert(bytes.begin(), init_->bytes.begin(), init_->bytes.end());
+    return unpack(std::move(bytes), entry.init.has_value());
+  });
+  if (!opened) forget();  // An old key now and then passes the check of the padding.
+  return opened;
+}
+
+Result<Opener::Opened> Opener::unpack(Bytes bytes, bool is_fragment) {
+  if (bytes.front() == kTsSyncByte) {
     if (bytes.size() % kTsPacketBytes != 0) return fail("it is cut short");
-    return bytes;
+    return Opened{std::move(bytes)};
+  }
+  if (!is_fragment) return repack(bytes).map([](Bytes packets) { return Opened{std::move(packets)}; });
+  return Mp4Segment::read(bytes).and_then([&](const Mp4Segment& segment) {
+    // FFmpeg would show such pictures later, where they are to be decoded sooner.
+    reordering_ = std::max(reordering_, segment.earliest_showing());
+    return repack(bytes, segment.show_later(bytes, reordering_)).map([&](Bytes packets) {
+      std::string lacking = segment.lacking_in(packets);
+      return Opened{std::move(packets), std::move(lacking)};
+    });
   });
 }
 
 Result<Bytes> Opener::fetch_clear(const Resource& resource, std::int64_t sequence, const Fetch& fetch) {
-  if (!resource.key) return fetch(resource);
+  if (!resource.key) return fetch_or_read(resource, fetch);
   if (const Resource place{.uri = resource.key->uri}; !key_ || key_->from != place) {
-    auto key = fetch(place);
+    auto key = fetch_or_read(place, fetch);
     if (!key) return key;
     key_ = {place, std::move(*key)};
   }
-  return fetch(resource).and_then([&](const Bytes& secret) {
+  return fetch_or_read(resource, fetch).and_then([&](const Bytes& secret) {
     auto clear = decrypt(secret, key_->bytes, resource.key->iv.value_or(iv_of(sequence)));
     if (!clear) key_.reset();  // Its address may have a new one.
     return clear;

@@ -15,7 +15,14 @@ class Opener {
  public:
   using Fetch = std::function<Result<Bytes>(const Resource&)>;
 
-  Result<Bytes> open(const Entry& entry, const Fetch& fetch);
+  struct Opened {
+    Bytes packets;
+    std::string lacking;  // What repacking has left out of it, in words. As a rule that is empty.
+  };
+
+  Result<Opened> open(const Entry& entry, const Fetch& fetch);
+  // For when an old address may have a new key or init segment.
+  void forget() { init_ = key_ = std::nullopt; }
 
  private:
   struct Kept {
@@ -23,10 +30,12 @@ class Opener {
     Bytes bytes;
   };
 
+  Result<Opened> unpack(Bytes bytes, bool is_fragment);
   Result<Bytes> fetch_clear(const Resource& resource, std::int64_t sequence, const Fetch& fetch);
 
   std::optional<Kept> init_;
   std::optional<Kept> key_;
+  Duration reordering_{};  // The most so far, so that decoding times keep their steps.
 };
 
 }  // namespace mixcast::ingest::hls

@@ -22,6 +22,8 @@ class Programs {
   // The tables go before the first keyframe of each moment, and after any change.
   void add_pes(Bytes& out, int pid, const PesPacket& pes);
   void add_section(Bytes& out, int pid, ByteView section);
+  // Passes on that packets of that PID are missing here.
+  void skip_packet(int pid) { counters_[pid] = (counters_[pid] + 1) % 16; }
 
  private:
   void add_tables(Bytes& out);
