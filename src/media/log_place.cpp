@@ -69,6 +69,15 @@ ByteView within_reach(ByteView log, Instant reached) {
   return log;
 }
 
+// The offset of its mark.
+std::optional<std::size_t> last_loss_in(ByteView log) {
+  for (std::size_t end = log.size(); end > 0; end -= kTsPacketBytes) {
+    const auto mark = ConnectionMark::parse(TsPacket{log.subspan(end - kTsPacketBytes, kTsPacketBytes)});
+    if (mark && mark->kind == ConnectionMark::Kind::kInputMissing) return end - kTsPacketBytes;
+  }
+  return std::nullopt;
+}
+
 // From the last mark on, if no frame follows that.
 ByteView last_mark_in(ByteView had) {
   for (std::size_t end = had.size(); end > 0; end -= kTsPacketBytes) {
@@ -130,7 +139,11 @@ std::optional<LogPlace> find_place(const StreamEnd& end, ByteView log) {
   const std::vector<Frame> had = frames_in(common);
   const std::vector<Frame> logged = frames_in(reachable);
   if (end.packets.empty()) return LogPlace{};
-  if (logged.empty()) return unreached;
+  // The origin's end may lie in what the log has lost.
+  const auto loss = last_loss_in(reachable);
+  const bool ends_in_loss = loss && (logged.empty() || logged.back().offset < *loss);
+  const LogPlace behind = ends_in_loss ? LogPlace{*loss} : unreached;
+  if (logged.empty()) return behind;
   if (had.empty()) return std::nullopt;
 
   const std::set<std::int64_t> shifts = possible_shifts(had, logged);
@@ -150,15 +163,16 @@ std::optional<LogPlace> find_place(const StreamEnd& end, ByteView log) {
   for (std::size_t count = 1; count < had.size(); ++count) {
     if (is_same(had[count - 1], logged.back()) &&
         Overlap::at_ends_of(std::span{had}.first(count), logged).beats(best))
-      return unreached;
+      return behind;
   }
   if (last_frame)
-    return place_after(ByteView{common}.subspan(had.back().offset), log, *last_frame).value_or(unreached);
+    return place_after(ByteView{common}.subspan(had.back().offset), log, *last_frame).value_or(behind);
   // Its last frames may be a still, or have been left out.
   const bool is_behind = std::ranges::any_of(last_of(logged), [&](const Frame& each) {
-    return std::ranges::count(had, each.look, &Frame::look) > 0;
+    return (ends_in_loss || each.offset >= loss.value_or(0)) &&
+           std::ranges::count(had, each.look, &Frame::look) > 0;
   });
-  return is_behind ? std::optional{unreached} : std::nullopt;
+  return is_behind ? std::optional{behind} : std::nullopt;
 }
 
 }  // namespace mixcast

@@ -19,6 +19,9 @@ struct StreamEnd {
   Instant reached = kLongAgo;  // It has nothing of an encoder that connected later.
 };
 
+// A log keeps less than this of what the origin has stored, so the place is among so many of its first bytes.
+inline constexpr std::size_t kLeastLogHead = 64 << 20;
+
 struct LogPlace {
   std::size_t offset = 0;
   std::int64_t shift = 0;  // By how many ticks the origin's timestamps are ahead there.

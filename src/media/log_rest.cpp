@@ -1,7 +1,6 @@
 #include "media/log_rest.h"
 
 #include "media/connection.h"
-#include "media/cutter.h"
 #include "media/restamp.h"
 
 namespace mixcast {
@@ -23,69 +22,78 @@ ProgramTables tables_of(ByteView packets) {
 
 }  // namespace
 
-Bytes rest_of_log(const StreamEnd& end, ByteView log) {
-  const ProgramTables ladder = tables_of(end.packets);
-  const auto place = find_place(end, log);
-  LogPlace from = place.value_or(LogPlace{});
+LogRest::LogRest(const StreamEnd& end, ByteView head) : ladder_(tables_of(end.packets)) {
+  using enum ConnectionMark::Kind;
+  const auto place = find_place(end, head);
+  for (const auto kind : place ? std::vector<ConnectionMark::Kind>{} : std::vector{kInputMissing, kBegan})
+    std::ranges::copy(ConnectionMark{kind, end.reached}.packet(), std::back_inserter(opening_));
+  from_ = place.value_or(LogPlace{});
   std::size_t tables_at = end.packets.size();
-  while (tables_at > 0 && ladder.is_table(packet_at(end.packets, tables_at - kTsPacketBytes)))
+  while (tables_at > 0 && ladder_.is_table(packet_at(end.packets, tables_at - kTsPacketBytes)))
     tables_at -= kTsPacketBytes;
   if (const ByteView last = end.packets.subspan(tables_at);
-      from.offset + last.size() <= log.size() &&
-      std::ranges::equal(log.subspan(from.offset, last.size()), last))
-    from.offset += last.size();
-  ProgramTables tables = tables_of(log.first(from.offset));
-  Bytes rest;
-  using enum ConnectionMark::Kind;
-  for (const auto kind : place ? std::vector<ConnectionMark::Kind>{} : std::vector{kInputMissing, kBegan})
-    std::ranges::copy(ConnectionMark{kind, end.reached}.packet(), std::back_inserter(rest));
-  for (const TsPacket packet : ts_packets(log.subspan(from.offset))) {
-    // A power cut has left the rest unwritten, and perhaps the end of the packet before.
-    if (packet.bytes()[0] != kTsSyncByte) {
+      from_.offset + last.size() <= head.size() &&
+      std::ranges::equal(head.subspan(from_.offset, last.size()), last))
+    from_.offset += last.size();
+  tables_ = tables_of(head.first(from_.offset));
+}
+
+Bytes LogRest::pass(ByteView part) {
+  const std::size_t had = has_ended_ ? part.size() : std::min(from_.offset, part.size());
+  from_.offset -= std::min(from_.offset, had);
+  Bytes rest = std::exchange(opening_, {});
+  for (const TsPacket packet : ts_packets(part.subspan(had))) {
+    // In a log without checksums, a power cut has left the rest unwritten, and perhaps the end of the packet
+    // before.
+    has_ended_ = packet.bytes()[0] != kTsSyncByte;
+    if (has_ended_) {
       rest.resize(rest.size() - std::min(rest.size(), kTsPacketBytes));
       break;
     }
-    tables.observe(packet);
+    tables_.observe(packet);
     // The tables that name its rungs stay in force.
-    if (tables.is_table(packet) && ladder.programs().size() > tables.programs().size() &&
-        (!tables.complete() || tables.streams() == ladder.streams()))
+    if (tables_.is_table(packet) && ladder_.programs().size() > tables_.programs().size() &&
+        (!tables_.complete() || tables_.streams() == ladder_.streams()))
       continue;
     rest.insert(rest.end(), packet.bytes().begin(), packet.bytes().end());
-    if (from.shift != 0) shift_timestamps(ByteSpan{rest}.last(kTsPacketBytes), from.shift);
+    if (from_.shift != 0) shift_timestamps(ByteSpan{rest}.last(kTsPacketBytes), from_.shift);
   }
   return rest;
 }
 
-std::vector<Cut> cut_rest(const StreamEnd& end, ByteView rest) {
-  Cutter cutter;
-  Instant born = end.reached;
-  int pid = kPatPid;  // Whose pictures set the pace, once one has come.
-  std::int64_t reached = 0;
-  bool has_picture = !end.packets.empty();  // Until then, its sound does.
-  const auto step_to = [&](const TsPacket& packet) {
-    if (picture_time(packet) && !std::exchange(has_picture, true)) pid = kPatPid;
-    const auto time = has_picture ? picture_time(packet) : packet.dts();
-    if (!time || (pid != kPatPid && packet.pid() != pid)) return Duration{};
-    if (std::exchange(pid, packet.pid()) == kPatPid) reached = *time;
-    const std::int64_t step = ticks_between(std::exchange(reached, *time), *time);
-    return Duration{1s} * std::clamp<std::int64_t>(step, 0, kTsTicksPerSecond) / kTsTicksPerSecond;
-  };
-  if (!end.packets.empty()) cutter.go_on_after(end.packets);
+RestCutter::RestCutter(const StreamEnd& end)
+    : born_(end.reached), has_begun_(!end.packets.empty()), has_picture_(has_begun_) {
+  if (has_begun_) cutter_.go_on_after(end.packets);
+}
+
+Duration RestCutter::step_to(const TsPacket& packet) {
+  if (picture_time(packet) && !std::exchange(has_picture_, true)) pid_ = kPatPid;
+  const auto time = has_picture_ ? picture_time(packet) : packet.dts();
+  if (!time || (pid_ != kPatPid && packet.pid() != pid_)) return {};
+  if (std::exchange(pid_, packet.pid()) == kPatPid) time_ = *time;
+  const std::int64_t step = ticks_between(std::exchange(time_, *time), *time);
+  return Duration{1s} * std::clamp<std::int64_t>(step, 0, kTsTicksPerSecond) / kTsTicksPerSecond;
+}
+
+std::vector<Cut> RestCutter::add(ByteView rest, bool is_last) {
   for (const TsPacket packet : ts_packets(rest)) {
     const auto mark = ConnectionMark::parse(packet);
-    born = mark && mark->kind == ConnectionMark::Kind::kBegan ? std::max(born, mark->at)
-                                                              : born + step_to(packet);
+    born_ = mark && mark->kind == ConnectionMark::Kind::kBegan ? std::max(born_, mark->at)
+                                                               : born_ + step_to(packet);
     if (!mark) {
-      cutter.handle_packet(born, born, packet);
+      cutter_.handle_packet(born_, born_, packet);
     } else if (mark->begins_stream()) {
-      cutter.handle_end();
-      cutter.begin_stream();
-      pid = kPatPid;
+      cutter_.handle_end();
+      cutter_.begin_stream();
+      pid_ = kPatPid;
+    } else if (mark->kind == ConnectionMark::Kind::kInputMissing) {
+      losses_.push_back(std::min(born_, mark->at));
     }
   }
-  cutter.handle_end();
-  std::vector<Cut> cuts = cutter.take_early_sound();
-  while (auto cut = cutter.poll_cut()) cuts.push_back(std::move(*cut));
+  if (is_last) cutter_.handle_end();
+  const bool begins = (is_last || cutter_.saw_keyframe()) && !std::exchange(has_begun_, true);
+  std::vector<Cut> cuts = begins ? cutter_.take_early_sound() : std::vector<Cut>{};
+  while (auto cut = cutter_.poll_cut()) cuts.push_back(std::move(*cut));
   return cuts;
 }
 
@@ -94,7 +102,8 @@ void ReplayFilter::add(const TsPacket& packet, const std::function<void(const Ts
   if (mark && mark->kind == ConnectionMark::Kind::kReplayBegins) {
     replay_.emplace();
   } else if (mark && mark->kind == ConnectionMark::Kind::kReplayEnds) {
-    const Bytes rest = rest_of_log({recent_, reached_}, std::exchange(replay_, {}).value_or(Bytes{}));
+    const Bytes log = std::exchange(replay_, {}).value_or(Bytes{});
+    const Bytes rest = LogRest{{recent_, reached_}, log}.pass(log);
     for (const TsPacket each : ts_packets(rest)) add(each, take);
   } else if (replay_) {
     replay_->insert(replay_->end(), packet.bytes().begin(), packet.bytes().end());

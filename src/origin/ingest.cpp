@@ -212,6 +212,7 @@ bool Ingest::owes_backlog(Instant now) {
 
 bool Ingest::has_patience(Instant now, bool waits_for_room) {
   if (!read_since_end_ || (reading() ? unread_bytes(fd_) > 0 : waits_for_room)) last_progress_ = now;
+  if (!read_since_end_ && log_bytes_) most_backlog_ += log_bytes_();
   read_since_end_ = read_since_end_.value_or(0);
   if (*read_since_end_ > most_backlog_ || now - last_progress_ > kLongestHalt) leave_backlog(true);
   return !has_left_backlog_;

@@ -31,6 +31,8 @@ class Ingest {
   void keep_marks(std::function<void(const ConnectionMark&)> keep) { on_mark_ = std::move(keep); }
   // It hears that input has arrived and is lost, with the birth of the last cut before that, if any.
   void keep_losses(std::function<void(Instant)> keep) { on_loss_ = std::move(keep); }
+  // For an End, which waits for no more than can have been waiting: how much the writer has on the disk.
+  void measure_log_by(std::function<std::size_t()> measure) { log_bytes_ = std::move(measure); }
   // After every sleep, with whether interest() was ready. It fails, and ends, on input that is not MPEG-TS
   // or cannot be read.
   Result<> advance(Instant now, bool readable);
@@ -117,6 +119,7 @@ class Ingest {
   std::function<void(const ConnectionMark&)> on_mark_;
   std::function<void(Instant)> on_loss_;
   std::function<bool()> writer_is_paused_;
+  std::function<std::size_t()> log_bytes_;
   const Instant began_ = host_now();
   Instant last_awake_;
   Instant awake_by_ = kLongAgo;

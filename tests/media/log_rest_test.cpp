@@ -30,6 +30,15 @@ Bytes pictures(int from, int to, bool is_still = false) {
 
 Bytes mark(ConnectionMark::Kind kind, Instant at = kFirst) { return ConnectionMark{kind, at}.packet(); }
 
+Bytes rest_of_log(const StreamEnd& end, ByteView log) {
+  Bytes whole = LogRest{end, log}.pass(log);
+  LogRest rest{end, log};
+  const std::size_t half = log.size() / kTsPacketBytes / 2 * kTsPacketBytes;
+  const Bytes first = rest.pass(log.first(half));
+  EXPECT_EQ(join({first, rest.pass(log.subspan(half))}), whole);
+  return whole;
+}
+
 Bytes later(Bytes packets) {
   for (std::size_t at = 0; at < packets.size(); at += kTsPacketBytes)
     shift_timestamps(ByteSpan{packets}.subspan(at, kTsPacketBytes), 7 * kTsTicksPerSecond);
@@ -100,6 +109,13 @@ TEST(LogRest, ALogThatBeginsBeyondTheEndIsKeptBehindTheMarkOfALoss) {
             join({mark(kInputMissing), mark(kBegan), pictures(20, 30)}));
 }
 
+TEST(LogRest, AnEndThatMayLieInADamagedPartOfTheLogIsALoss) {
+  const Bytes gap = mark(kInputMissing);
+  EXPECT_EQ(rest_of_log({pictures(0, 15), kFirst}, join({pictures(5, 12), gap})), gap);
+  const Bytes rest = rest_of_log({pictures(0, 15), kFirst}, join({pictures(5, 12), gap, pictures(18, 20)}));
+  EXPECT_TRUE(std::ranges::search(rest, gap) && std::ranges::search(rest, pictures(18, 20)));
+}
+
 TEST(LogRest, ItEndsBeforeWhatAPowerCutLeftUnwritten) {
   const Bytes log = join({pictures(0, 20), packet(kVideoPid), Bytes(kTsPacketBytes), pictures(21, 25)});
   EXPECT_EQ(rest_of_log({pictures(0, 15), kFirst}, log), pictures(15, 20));
@@ -110,7 +126,7 @@ TEST(LogRest, ItIsCutAndDatedAsTheOriginWouldHave) {
   const Bytes rest = join({pictures(55, 65), mark(kLeft), mark(kBegan, kSecond), pictures(5, 20)});
   Bytes all;
   std::vector<Instant> keyframes;
-  for (const Cut& cut : cut_rest({had, kFirst}, rest)) {
+  for (const Cut& cut : RestCutter{{had, kFirst}}.add(rest, true)) {
     all = join({all, cut.media});
     if (cut.keyframe) keyframes.push_back(cut.born);
   }

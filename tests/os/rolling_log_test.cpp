@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <fstream>
 #include <future>
 
 #include "tests/support/scratch.h"
@@ -18,7 +19,7 @@ class Rolling : public ::testing::Test {
         [this](const std::string& why) { failure.set_value(why); });
   }
   void add() { log->add(Bytes{stream.emplace_back(stream.size())}); }
-  [[nodiscard]] Bytes logged() const { return RollingLog::read(folder, 1).value_or(Bytes{}); }
+  [[nodiscard]] Bytes logged() const { return LeftLog::read(folder, {}, SIZE_MAX).value_or(LeftLog{}).head; }
   bool adds_until(const std::function<bool()>& holds) {
     for (const Instant limit = host_now() + 1min; host_now() < limit; std::this_thread::sleep_for(50ms)) {
       if (holds()) return true;
@@ -91,13 +92,13 @@ TEST_F(Rolling, ItIsShortUntilTheDiskHasTakenABacklog) {
   untaken = SIZE_MAX;
   open();
   ASSERT_TRUE(adds_until([&] { return !logged().empty(); }));
-  EXPECT_FALSE(RollingLog::is_short(folder));
+  EXPECT_FALSE(log_is_short(folder));
   std::filesystem::create_symlink("/dev/full", folder / "1.ts");
-  ASSERT_TRUE(adds_until([&] { return RollingLog::is_short(folder); }));
+  ASSERT_TRUE(adds_until([&] { return log_is_short(folder); }));
   std::filesystem::remove(folder / "1.ts");
   close();
   EXPECT_EQ(logged(), stream);
-  EXPECT_FALSE(RollingLog::is_short(folder));
+  EXPECT_FALSE(log_is_short(folder));
 }
 
 TEST_F(Rolling, WhatItHasOfABacklogStaysWhenItGivesUpOnTheRest) {
@@ -105,13 +106,46 @@ TEST_F(Rolling, WhatItHasOfABacklogStaysWhenItGivesUpOnTheRest) {
   open();
   ASSERT_TRUE(adds_until([&] { return !logged().empty(); }));
   std::filesystem::create_symlink("/dev/full", folder / "1.ts");
-  ASSERT_TRUE(adds_until([&] { return RollingLog::is_short(folder); }));
-  const std::uintmax_t had = std::filesystem::file_size(folder / "0.ts");
+  ASSERT_TRUE(adds_until([&] { return log_is_short(folder); }));
+  const Bytes had = read_log_file(folder / "0.ts", {}, false).value();
   for (int twice = 0; twice < 2; ++twice) log->add(Bytes(65 << 20));
   close();
   std::filesystem::remove(folder / "1.ts");
-  EXPECT_EQ(logged().size(), had);
-  EXPECT_TRUE(RollingLog::is_short(folder));
+  EXPECT_EQ(logged(), had);
+  EXPECT_TRUE(log_is_short(folder));
+}
+
+TEST_F(Rolling, ItGivesABacklogBack) {
+  untaken = SIZE_MAX;
+  open();
+  ASSERT_TRUE(adds_until([&] { return std::filesystem::exists(folder / "1.ts"); }));
+  add();
+  EXPECT_EQ(log->fetch(1, stream.size() - 1).value(), Bytes(stream.begin() + 1, stream.end()));
+}
+
+TEST_F(Rolling, DamageAnywhereIsAGapAndCostsOnlyItsBlock) {
+  const std::array<Bytes, 3> blocks{Bytes(20, 1), Bytes(20, 2), Bytes(20, 3)};
+  const LogFormat format{.gap = {255}};
+  Bytes sound;
+  for (const Bytes& block : blocks) append_log_block(sound, block);
+  const auto read = [&](const Bytes& file, bool is_last) {
+    std::ofstream{folder / "0.ts"}.write(reinterpret_cast<const char*>(file.data()), std::ssize(file));
+    return read_log_file(folder / "0.ts", format, is_last).value();
+  };
+  const Bytes whole = read(sound, true);
+  for (std::size_t at = 0; at < sound.size(); ++at) {
+    Bytes file = sound;
+    file[at] ^= 0x40;
+    Bytes named;
+    for (std::size_t index = 0; index < blocks.size(); ++index)
+      std::ranges::copy(index == at * blocks.size() / sound.size() ? format.gap : blocks[index],
+                        std::back_inserter(named));
+    EXPECT_THAT(read(file, true), ::testing::AnyOf(named, whole)) << at;
+  }
+  sound.resize(sound.size() - 5);
+  EXPECT_EQ(read(sound, true), Bytes(whole.begin(), whole.end() - 5))
+      << "A crash may cut the last write short.";
+  EXPECT_EQ(read(sound, false).back(), 255);
 }
 
 }  // namespace

@@ -8,11 +8,23 @@ import { describe } from "node:test";
 
 import { KEY, story } from "./day.mjs";
 import { until } from "./harness.mjs";
+import { succeeds } from "./pair.mjs";
 
 const LOST = /of the input after .* a part may be lost/;
 // A machine of 8 MB has room for 1 MB.
 const SMALL_MACHINE = `long __sysconf(int);
   long sysconf(int name) { return name == _SC_PHYS_PAGES ? (8 << 20) / __sysconf(_SC_PAGESIZE) : __sysconf(name); }`;
+
+// Its disk says that it has room for 1 MB too.
+const SMALL_DISK = `#include <fcntl.h>
+  #include <string.h>
+  #include <sys/statvfs.h>
+  int statvfs(const char* path, struct statvfs* facts) {
+    const int file = open(path, O_RDONLY), outcome = fstatvfs(file, facts);
+    close(file);
+    if (strstr(path, "ahead")) facts->f_bavail = (1 << 20) / facts->f_frsize;
+    return outcome;
+  }`;
 
 // While the file `hang` is there, mixcast-ingest sleeps in its read of a datagram.
 const HANGING = `ssize_t recvfrom(int fd, void* to, size_t size, int flags, void* from, void* from_size) {
@@ -32,8 +44,10 @@ async function startHanging(day, show) {
   await day.startAlone("--input", `udp://${day.pair.hosts[0]}:9000`);
 }
 
-function logHasLoss(folder) {
-  const mark = Buffer.from("mixcast mark\x06", "latin1");
+const [LEAVE, LOSS] = ["\x03", "\x06"];
+
+function logHas(folder, kind) {
+  const mark = Buffer.from(`mixcast mark${kind}`, "latin1");
   return readdirSync(folder).some((name) => readFileSync(join(folder, name)).includes(mark));
 }
 
@@ -43,7 +57,7 @@ async function overflow(day, show, index) {
   await day.play(0, index);
   day.pair.servers[index].child.kill("SIGSTOP");
   const encoder = show.ffmpeg(`-i large.mp4 -c copy -f flv rtmp://${day.pair.hosts[index]}:1935/live/${KEY}`);
-  await until("the loss is logged", () => logHasLoss(join(show.folder, `data${index}/ahead`)));
+  await until("the loss is logged", () => logHas(join(show.folder, `data${index}/ahead`), LOSS));
   return { encoder };
 }
 
@@ -73,9 +87,27 @@ const FULL_DISK = `#include <sys/stat.h>
   ssize_t write(int fd, const void* from, size_t size) { return refuses(fd) ? -1 : syscall(SYS_write, fd, from, size); }
   ssize_t pwrite(int fd, const void* from, size_t size, off_t at) { return refuses(fd) ? -1 : syscall(SYS_pwrite64, fd, from, size, at); }`;
 
+const outgrowsTheMemory = (then) => async (day, show) => {
+  show.enter = ["env", show.preload(SMALL_MACHINE)];
+  await day.startAlone();
+  await show.makeClip("match1.mp4", 6, 15, "-vf noise=alls=100:allf=t -preset ultrafast -b:v 5000k");
+  const [server] = day.pair.servers;
+  await until("its input has a label", () => readdirSync(join(show.folder, "data0/ahead")).includes("take"));
+  server.child.kill("SIGSTOP");
+  await succeeds(show.ffmpeg(`-i match1.mp4 -c copy -f flv rtmp://${day.pair.hosts[0]}:1935/live/${KEY}`));
+  await until("the encoder's leave is logged", () => logHas(join(show.folder, "data0/ahead"), LEAVE));
+  await then(server, day);
+  await day.expectExport(0, (await day.ask(0, "POST", "events/1/end")).recording, 1);
+};
+
+describe("A backlog that outgrows the memory", { concurrency: true }, () => {
+  story("waits on the disk", outgrowsTheMemory((server) => server.child.kill("SIGCONT")));
+  story("outlives a crash", outgrowsTheMemory((server, day) => server.stop("SIGKILL").then(() => day.startAlone())));
+});
+
 describe("Input without room", { concurrency: true }, () => {
   story("is named once the origin goes on", async (day, show) => {
-    show.enter = ["env", show.preload(SMALL_MACHINE)];
+    show.enter = ["env", show.preload(`${SMALL_DISK}\n${SMALL_MACHINE}`)];
     await day.startAlone();
     const { encoder } = await overflow(day, show, 0);
     day.pair.servers[0].child.kill("SIGCONT");
@@ -85,7 +117,7 @@ describe("Input without room", { concurrency: true }, () => {
   });
 
   story("is named if the origin never does", async (day, show) => {
-    show.enter = ["env", show.preload(SMALL_MACHINE)];
+    show.enter = ["env", show.preload(`${SMALL_DISK}\n${SMALL_MACHINE}`)];
     await day.startAlone();
     await overflow(day, show, 0);
     await day.pair.servers[0].stop("SIGKILL");
@@ -114,7 +146,7 @@ describe("Input without room", { concurrency: true }, () => {
 
   story("is named by a partner that did not get it either", async (day, show) => {
     day.pair.startEtcd();
-    show.enter = ["env", show.preload(SMALL_MACHINE)];
+    show.enter = ["env", show.preload(`${SMALL_DISK}\n${SMALL_MACHINE}`)];
     await day.start(0, 1);
     const [acting, other] = await day.elected();
     const { encoder } = await overflow(day, show, acting);

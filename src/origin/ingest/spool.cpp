@@ -1,5 +1,6 @@
 #include "origin/ingest/spool.h"
 
+#include "media/log_place.h"
 #include "origin/ingest/stage.h"
 #include "origin/ingest/transcoder.h"
 
@@ -8,6 +9,8 @@ namespace {
 
 // End must not wait for what is held of an encoder that goes on sending, since that never runs out.
 constexpr Duration kEncoderHasStopped = 100ms;
+constexpr Duration kTimeToLook = 300ms;
+constexpr std::size_t kSpilledPiece = 1 << 20;
 
 }  // namespace
 
@@ -16,20 +19,30 @@ Spool::Spool(InputPlan plan, std::size_t room) : plan_(std::move(plan)), room_(r
 }
 
 void Spool::inherit_log() {
-  Result<Bytes> replay = RollingLog::read(plan_.log_folder, kTsPacketBytes);
-  const bool is_whole = replay && !RollingLog::is_short(plan_.log_folder);
-  const std::size_t inherited = replay ? replay->size() : 0;
+  const LogFormat format{kTsPacketBytes,
+                         ConnectionMark{ConnectionMark::Kind::kInputMissing, host_now()}.packet()};
+  Result<LeftLog> read = LeftLog::read(plan_.log_folder, format, std::max(room_, kLeastLogHead));
+  LeftLog left = read ? std::move(*read) : LeftLog{};
+  const bool is_whole = read && !log_is_short(plan_.log_folder);
+  std::size_t inherited = left.head.size();
   if (inherited > 0) {
     add({kLongAgo, ConnectionMark{ConnectionMark::Kind::kReplayBegins}.packet(), true});
-    add({kLongAgo, std::move(*replay), true});
+    add({kLongAgo, std::move(left.head), true});
     add({kLongAgo, ConnectionMark{ConnectionMark::Kind::kReplayEnds}.packet(), true});
+  }
+  for (const Path& file : left.unread) {
+    const auto load = [=, is_last = file == left.unread.back()](std::size_t) {
+      return read_log_file(file, format, is_last);
+    };
+    inherited += log_file_size(file);
+    add({.due = kLongAgo, .ends_stream = true, .spilled = log_file_size(file), .load = load});
   }
   log_.emplace(
       plan_.log_folder, inherited, std::bind_front(&Spool::untaken_bytes, this), [](const std::string& why) {
         tell_trouble("input cannot be logged, so a crash may cost what has yet to reach the origin: " + why);
       });
   if (!is_whole)
-    lose("the input that waited at the crash: " + (replay ? "the disk had refused it" : replay.error()));
+    lose("the input that waited at the crash: " + (read ? "the disk had refused it" : read.error()));
 }
 
 void Spool::lose(std::string_view what) {
@@ -52,16 +65,36 @@ Spool::~Spool() {
 
 void Spool::write(Bytes packets, Instant due) {
   if (packets.empty()) return;
-  if (std::unique_lock lock{mutex_}; waiting_bytes_ >= room_) {
+  std::unique_lock lock{mutex_};
+  const auto has_room = [&] { return has_memory() || may_spill(); };
+  // The log looks at the disk only eight times a second.
+  if (!log_ ? !has_room() : !changed_.wait_for(lock, kTimeToLook, has_room)) {
     if (host_now() >= next_complaint_) {
       next_complaint_ = host_now() + 10s;
+      const std::size_t megabytes = waiting_bytes_ >> 20;
       lock.unlock();
-      lose(fmt::format("the room for more input: the origin has yet to read {} MB", room_ >> 20));
+      lose(fmt::format("the room for more input: the origin has yet to read {} MB", megabytes));
       lock.lock();
     }
-    changed_.wait(lock, [&] { return waiting_bytes_ < room_; });
+    while (!has_room()) changed_.wait_for(lock, kTimeToLook);
   }
+  if (!has_memory()) return spill(packets);
+  lock.unlock();
   add({due, std::move(packets)});
+}
+
+// With the lock.
+void Spool::spill(ByteView packets) {
+  const std::uint64_t offset = log_->add(packets);
+  if (!is_spilling() || waiting_.back().spilled >= kSpilledPiece)
+    enqueue({.due = kLongAgo, .load = std::bind_front(&RollingLog::fetch, &*log_, offset)});
+  waiting_.back().spilled += packets.size();
+  waiting_bytes_ += packets.size();
+  spilled_bytes_ += packets.size();
+}
+
+bool Spool::is_spilling() const {
+  return !waiting_.empty() && waiting_.back().load && !waiting_.back().ends_stream;
 }
 
 void Spool::hurry() {
@@ -78,7 +111,13 @@ void Spool::mark(const ConnectionMark& mark, bool ends_stream) {
 void Spool::add(Piece piece) {
   const std::lock_guard lock{mutex_};
   if (log_) log_->add(piece.bytes);
-  waiting_bytes_ += piece.bytes.size();
+  enqueue(std::move(piece));
+}
+
+// With the lock.
+void Spool::enqueue(Piece piece) {
+  waiting_bytes_ += piece.size();
+  spilled_bytes_ += piece.spilled;
   waiting_.push_back(std::move(piece));
   last_write_ = host_now();
   if (waiting_.front().due <= last_write_) expect_more(Place::kSpool, true);
@@ -92,7 +131,7 @@ void Spool::await_origin() {
 
 void Spool::await_room() {
   std::unique_lock lock{mutex_};
-  changed_.wait_for(lock, 2s, [&] { return waiting_bytes_ < room_; });
+  changed_.wait_for(lock, 2s, [&] { return has_memory() || (is_spilling() && may_spill()); });
 }
 
 void Spool::expect_more(Place place, bool waits) {
@@ -103,7 +142,13 @@ void Spool::expect_more(Place place, bool waits) {
 }
 
 void Spool::run() {
-  while (const auto piece = await_due()) {
+  while (auto piece = await_due()) {
+    if (piece->load) {
+      const auto tell_of_loss = [&](const std::string& why) {
+        lose("input that waited on the disk: " + why);
+      };
+      piece->bytes = piece->load(piece->spilled).or_else(tell_of_loss).value_or(Bytes{});
+    }
     if (piece->ends_stream) transcoder_.reset();
     if (plan_.renditions.empty() || piece->ends_stream)
       write_all(STDOUT_FILENO, piece->bytes);
@@ -148,10 +193,12 @@ std::optional<Spool::Piece> Spool::await_due() {
   expect_more(Place::kSpool, true);
   Piece slice = std::move(waiting_.front());
   waiting_.pop_front();
-  for (; is_due() && slice.bytes.size() < kSlice && !slice.ends_stream && !waiting_.front().ends_stream;
+  const auto may_join = [](const Piece& each) { return !each.ends_stream && !each.load; };
+  for (; is_due() && slice.bytes.size() < kSlice && may_join(slice) && may_join(waiting_.front());
        waiting_.pop_front())
     slice.bytes.insert(slice.bytes.end(), waiting_.front().bytes.begin(), waiting_.front().bytes.end());
-  waiting_bytes_ -= writing_bytes_ = slice.bytes.size();
+  waiting_bytes_ -= writing_bytes_ = slice.size();
+  spilled_bytes_ -= slice.spilled;
   changed_.notify_all();
   return slice;
 }

@@ -17,7 +17,8 @@ class Transcoder;
 
 // The one way from the encoders to our stdout, through the transcoder if the plan has one. It writes on a
 // thread of its own, so that reading goes on while the origin is held up. All is first added to the plan's
-// log. A log that is there already is a crashed predecessor's, and is replayed.
+// log. A log that is there already is a crashed predecessor's, and is replayed. A backlog beyond its room
+// waits only in the log, for as long as the disk has room.
 class Spool {
  public:
   // Where more input can wait that an End must not overtake.
@@ -54,12 +55,22 @@ class Spool {
     Instant due;
     Bytes bytes;
     bool ends_stream = false;  // The transcoder must finish first.
+    // In place of `bytes`: so many wait on the disk, and this reads them.
+    std::size_t spilled = 0;
+    std::function<Result<Bytes>(std::size_t)> load;
+
+    [[nodiscard]] std::size_t size() const { return bytes.size() + spilled; }
   };
 
   [[nodiscard]] Bytes packet_of(const ConnectionMark& mark) const {
     return plan_.marks_connections ? mark.packet() : Bytes{};
   }
   void add(Piece piece);
+  void spill(ByteView packets);
+  void enqueue(Piece piece);
+  [[nodiscard]] bool has_memory() const { return waiting_bytes_ - spilled_bytes_ < room_; }
+  [[nodiscard]] bool is_spilling() const;
+  [[nodiscard]] bool may_spill() { return log_ && log_->has_room(); }
   void inherit_log();
   [[nodiscard]] std::optional<std::size_t> untaken_bytes();
   void run();
@@ -72,10 +83,11 @@ class Spool {
   Instant next_complaint_ = kLongAgo;  // Of the thread that has the turn.
   std::mutex places_mutex_;
   std::set<Place> places_;
-  std::mutex mutex_;  // For the next five.
+  std::mutex mutex_;  // For the next six.
   std::condition_variable changed_;
   std::deque<Piece> waiting_;
   std::size_t waiting_bytes_ = 0;
+  std::size_t spilled_bytes_ = 0;  // Of those.
   Instant last_write_;
   bool closed_ = false;
   std::atomic<std::size_t> writing_bytes_ = 0;

@@ -11,8 +11,8 @@ namespace mixcast {
 inline constexpr std::size_t kBacklogBytes = 32 << 10;
 // The most that waits in a writer besides mixcast-ingest's spool, and in the kernel's buffers.
 inline constexpr std::size_t kMostBacklogBytes = 320 << 20;
-// The room of that spool: an eighth of the memory that this process may use. After a crash its log is read
-// into memory, in several copies.
+// The room of that spool: an eighth of the memory that this process may use. After a crash so much of its
+// log is read into memory at once.
 [[nodiscard]] std::size_t spool_room();
 
 // Set it before a write that more will follow, and clear it after the last.

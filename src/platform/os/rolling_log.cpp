@@ -2,8 +2,6 @@
 
 #include <fcntl.h>
 
-#include <map>
-
 #include "platform/os/pipe.h"
 
 namespace mixcast {
@@ -11,29 +9,11 @@ namespace {
 
 constexpr Duration kPeriod = 125ms;
 constexpr std::size_t kPeriodsOfGrace = 3;  // A crash may cost 0.4 s.
-constexpr std::string_view kShort = ".short";
 constexpr Duration kFileLength = 2s;
+constexpr std::size_t kFileBytes = 8 << 20;
 constexpr Duration kTimeToStore = 3s;  // For the reader.
 // Only a disk that hangs lets this much gather.
 constexpr std::size_t kMostUnwrittenBytes = 64 << 20;
-
-Result<std::map<long, Path>> list_files(const Path& folder, std::string_view extension = ".ts") {
-  std::map<long, Path> files;
-  std::error_code error;
-  for (std::filesystem::directory_iterator each{folder, error}; !error && each != end(each);
-       each.increment(error)) {
-    if (each->path().extension() == extension)
-      files[std::strtol(each->path().stem().c_str(), nullptr, 10)] = each->path();
-  }
-  if (error) return fail("cannot list {}: {}", folder.string(), error.message());
-  return files;
-}
-
-std::uintmax_t size_of(const Path& file) {
-  std::error_code missing;
-  const std::uintmax_t size = std::filesystem::file_size(file, missing);
-  return missing ? 0 : size;
-}
 
 Result<> sync_path(const Path& path) {
   if (fdatasync(Fd{::open(path.c_str(), O_RDONLY | O_CLOEXEC)}.get()) == 0) return {};
@@ -42,42 +22,49 @@ Result<> sync_path(const Path& path) {
 
 }  // namespace
 
-Result<Bytes> RollingLog::read(const Path& folder, std::size_t record_bytes) {
-  const auto files = list_files(folder);
-  if (!files) return fail("{}", files.error());
-  Bytes log;
-  for (const auto& [number, path] : *files) {
-    if (!files->contains(number - 1)) log.clear();
-    auto bytes = read_file(path, SIZE_MAX);
-    if (!bytes) return bytes;
-    bytes->resize(bytes->size() / record_bytes * record_bytes);
-    log.insert(log.end(), bytes->begin(), bytes->end());
-  }
-  return log;
-}
-
-bool RollingLog::is_short(const Path& folder) {
-  return std::ranges::any_of(list_files(folder, kShort).value_or(std::map<long, Path>{}),
-                             [&](const auto& marker) {
-                               const std::string name = marker.second.filename();
-                               return size_of(folder / fmt::format("{}.ts", marker.first)) <
-                                      std::strtoull(&name[name.find('-') + 1], nullptr, 10);
-                             });
-}
-
 RollingLog::RollingLog(Path folder, std::size_t inherited, Untaken untaken,
                        std::function<void(const std::string&)> on_failure)
     : folder_(std::move(folder)),
       untaken_(std::move(untaken)),
       on_failure_(std::move(on_failure)),
+      stored_to_(inherited),
       added_(inherited) {}
 
-void RollingLog::add(ByteView bytes) {
+std::uint64_t RollingLog::add(ByteView bytes) {
   const std::lock_guard lock{mutex_};
   if (unwritten_.size() > kMostUnwrittenBytes) unwritten_.clear();
   unwritten_.insert(unwritten_.end(), bytes.begin(), bytes.end());
   added_ += bytes.size();
   if (!bytes.empty()) tail_.clear();
+  return added_ - bytes.size();
+}
+
+bool RollingLog::has_room() {
+  const std::lock_guard lock{mutex_};
+  return has_room_ && unwritten_.size() < kMostUnwrittenBytes / 2;
+}
+
+Result<Bytes> RollingLog::fetch(std::uint64_t offset, std::size_t size) {
+  Bytes bytes;
+  for (const std::uint64_t end = offset + size; offset < end;) {
+    if (offset - fetched_from_ >= fetched_.size()) {
+      std::unique_lock lock{mutex_};
+      stored_.wait(lock, [&] { return stored_to_ >= end; });
+      const auto after = beginnings_.upper_bound(offset);
+      if (after == beginnings_.begin()) return fail("the disk has refused it");
+      const auto [from, path] = *std::prev(after);
+      lock.unlock();
+      auto file = read_log_file(path, {}, true);
+      if (!file) return file;
+      if (offset - from >= file->size()) return fail("the disk has refused it");
+      std::tie(fetched_from_, fetched_) = std::pair{from, std::move(*file)};
+    }
+    const ByteView rest = ByteView{fetched_}.subspan(offset - fetched_from_);
+    const ByteView part = rest.first(std::min<std::size_t>(rest.size(), end - offset));
+    bytes.insert(bytes.end(), part.begin(), part.end());
+    offset += part.size();
+  }
+  return bytes;
 }
 
 void RollingLog::set_tail(Bytes tail) {
@@ -89,11 +76,11 @@ void RollingLog::run(const std::stop_token& stop) {
   std::unique_lock lock{mutex_};
   std::uint64_t logged = added_ - unwritten_.size();
   lock.unlock();
-  for (const auto& [number, path] : list_files(folder_).value_or(std::map<long, Path>{})) {
+  for (const auto& [number, path] : list_log_files(folder_).value_or(std::map<long, Path>{})) {
     files_.push_back({path, logged});
     next_number_ = number + 1;
   }
-  for (const auto& [number, path] : list_files(folder_, kShort).value_or(std::map<long, Path>{}))
+  for (const auto& [number, path] : list_log_files(folder_, kShortExtension).value_or(std::map<long, Path>{}))
     std::tie(shortfall_, fell_short_at_) = std::pair{path, host_now()};
   std::array<std::uint64_t, kPeriodsOfGrace> ends{};  // Of the stream, in the last rounds.
   ends.fill(logged);
@@ -116,11 +103,14 @@ void RollingLog::run(const std::stop_token& stop) {
     ends.back() = end;
     const Result<> outcome = store(bytes, tail, end, taken < end);
     if (outcome) logged = end;
+    note_stored(end, outcome.has_value(), end - taken);
     if (!outcome && on_failure_) std::exchange(on_failure_, nullptr)(outcome.error());
     if (!untaken) continue;
     note_shortfall(std::max(taken, logged) < due);
     // A backlog has no other copy, so it waits for room.
-    outcome || !shortfall_.empty() || (taken < end && !has_gap_) ? remove_taken(taken) : begin_anew();
+    outcome || !shortfall_.empty() || (taken < end && !has_gap_)
+        ? remove_taken(taken, outcome ? kTimeToStore : 0s)
+        : begin_anew();
   }
 }
 
@@ -130,20 +120,28 @@ Result<> RollingLog::store(ByteView bytes, ByteView tail, std::uint64_t end, boo
     return fail("the disk is {} MB behind", kMostUnwrittenBytes >> 20);
   }
   const bool is_retry = !pending_.empty();
-  pending_.insert(pending_.end(), bytes.begin(), bytes.end());
+  if (!is_retry) pending_from_ = end - bytes.size();
+  append_log_block(pending_, bytes);
+  Bytes tail_block;
+  append_log_block(tail_block, tail);
   return write(end, is_retry)
-      .and_then([&] { return tail.empty() ? Result<>{} : replace_tail(tail); })
+      .and_then([&] { return tail.empty() ? Result<>{} : replace_tail(tail_block); })
       .and_then([&] { return is_awaited || !tail.empty() ? sync() : Result<>{}; });
 }
 
 Result<> RollingLog::write(std::uint64_t end, bool is_retry) {
   if (pending_.empty()) return {};
-  if (has_tail_ || files_.empty() || (!is_retry && host_now() - kFileLength > files_.back().began)) {
+  const auto is_full = [](const File& file) {
+    return host_now() - kFileLength > file.began || log_file_size(file.path) > kFileBytes;
+  };
+  if (has_tail_ || files_.empty() || (!is_retry && is_full(files_.back()))) {
     if (auto replaced = has_tail_ ? replace_tail(pending_) : Result<>{}; !replaced) return replaced;
     if (std::exchange(has_tail_, false)) pending_.clear();
     files_.push_back({.path = next_path(), .began = host_now()});
     ++next_number_;
     has_new_file_ = true;
+    const std::lock_guard lock{mutex_};
+    beginnings_[pending_from_] = files_.back().path;
   }
   File& file = files_.back() = {files_.back().path, end, files_.back().began};
   const Fd fd{::open(file.path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644)};
@@ -176,6 +174,17 @@ Result<> RollingLog::sync() {
   return std::exchange(has_new_file_, false) ? sync_path(folder_) : Result<>{};
 }
 
+void RollingLog::note_stored(std::uint64_t end, bool is_written, std::uint64_t backlog) {
+  std::error_code error;
+  const bool has_room =
+      is_written && backlog > 0 && std::filesystem::space(folder_, error).available > backlog && !error;
+  const std::lock_guard lock{mutex_};
+  has_room_ = has_room;
+  if (pending_.empty()) stored_to_ = end;
+  while (beginnings_.size() > files_.size()) beginnings_.erase(beginnings_.begin());
+  stored_.notify_all();
+}
+
 // The marker needs no room, and says nothing once the file has grown.
 void RollingLog::note_shortfall(bool lacks_some) {
   if (!lacks_some) {
@@ -185,18 +194,20 @@ void RollingLog::note_shortfall(bool lacks_some) {
   }
   fell_short_at_ = host_now();
   const Path file = has_tail_ || files_.empty() ? next_path() : files_.back().path;
-  const Path marker = folder_ / fmt::format("{}-{}{}", file.stem().string(),
-                                            size_of(file) + pending_.size() + (has_gap_ ? 1 : 0), kShort);
+  const Path marker =
+      folder_ / fmt::format("{}-{}{}", file.stem().string(),
+                            log_file_size(file) + pending_.size() + (has_gap_ ? 1 : 0), kShortExtension);
   if (marker == shortfall_ || !Fd{::open(marker.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644)}) return;
   ::unlink(std::exchange(shortfall_, marker).c_str());
   std::ignore = sync_path(folder_);
 }
 
-// One more stays than the reader has taken, in case it was held up before it could store that.
-void RollingLog::remove_taken(std::uint64_t taken) {
+// One more stays than the reader has taken, in case it was held up before it could store that. On a full disk
+// no others do, since new bytes need their room.
+void RollingLog::remove_taken(std::uint64_t taken, Duration wait) {
   const Instant now = host_now();
   for (File& file : files_) file.taken = std::min(file.taken, file.end <= taken ? now : kNever);
-  for (; files_.size() > 2 && files_[1].taken < now - kTimeToStore; files_.pop_front())
+  for (; files_.size() > 2 && files_[1].taken <= now - wait; files_.pop_front())
     ::unlink(files_.front().path.c_str());
 }
 

@@ -6,34 +6,31 @@
 #include <optional>
 #include <thread>
 
-#include "platform/os/system.h"
+#include "platform/os/log_files.h"
 
 namespace mixcast {
 
 // Keeps the end of a stream in a folder, until its reader has long had it. It writes on a thread of its own,
-// into files of a few seconds that are named N.ts. While the reader keeps up nothing is synced, so the files
+// into files of a few seconds (log_files.h). While the reader keeps up nothing is synced, so the files
 // are as a rule removed before they reach the disk.
-//
-// While the disk refuses bytes that the reader has yet to take, an empty file N-SIZE.short says how long N.ts
-// should be.
 class RollingLog {
  public:
   // How many of the latest bytes the reader has yet to take charge of. Nothing once it is stopping: it
   // vouches for no more, and is owed no more.
   using Untaken = std::function<std::optional<std::size_t>()>;
 
-  // What such a folder holds without a break, in whole records of that size.
-  static Result<Bytes> read(const Path& folder, std::size_t record_bytes);
-  // Whether it ends before bytes that had long waited for the reader.
-  static bool is_short(const Path& folder);
-
   // It goes on after the files that are there, of which the reader is to get `inherited` bytes again. Both
   // functions are called on its thread, the second at most once.
   RollingLog(Path folder, std::size_t inherited, Untaken untaken,
              std::function<void(const std::string&)> on_failure);
 
-  // It never blocks.
-  void add(ByteView bytes);
+  // It never blocks. It returns their offset in the stream.
+  std::uint64_t add(ByteView bytes);
+  // Whether it may be the only place of more bytes: it keeps up, and the disk has room for the whole backlog
+  // once more.
+  [[nodiscard]] bool has_room();
+  // Bytes of its own that the reader has yet to take, once they are written. For one thread.
+  Result<Bytes> fetch(std::uint64_t offset, std::size_t size);
   // What the stream would go on with, if nothing else came. It stands until the next call, or the next bytes.
   void set_tail(Bytes tail);
 
@@ -52,23 +49,32 @@ class RollingLog {
   Result<> replace_tail(ByteView bytes);
   [[nodiscard]] Path next_path() const;
   Result<> sync();
+  void note_stored(std::uint64_t end, bool is_written, std::uint64_t backlog);
   void note_shortfall(bool lacks_some);
-  void remove_taken(std::uint64_t taken);
+  void remove_taken(std::uint64_t taken, Duration wait);
   void begin_anew();
 
   const Path folder_;
   const Untaken untaken_;
   std::function<void(const std::string&)> on_failure_;
-  std::mutex mutex_;  // For the next four.
+  std::mutex mutex_;  // For the next eight.
   std::condition_variable_any stopped_;
+  std::condition_variable stored_;
+  std::uint64_t stored_to_;                   // All before that is written, or given up.
+  std::map<std::uint64_t, Path> beginnings_;  // Of its files, in the stream.
+  bool has_room_ = false;
   Bytes unwritten_;
   std::uint64_t added_;
   Bytes tail_;  // Unwritten.
 
+  std::uint64_t fetched_from_ = 0;
+  Bytes fetched_;  // A whole file.
+
   std::deque<File> files_;
+  std::uint64_t pending_from_ = 0;
   long next_number_ = 0;
   bool has_new_file_ = false;  // Whose name is not synced.
-  Bytes pending_;              // The disk has refused them so far.
+  Bytes pending_;              // Blocks that the disk has refused so far.
   bool has_gap_ = false;       // Those were too many, and so were all since.
   Path shortfall_;             // Its marker, if any.
   Instant fell_short_at_ = kLongAgo;
