@@ -1,5 +1,5 @@
 // What a partner says about kept input, and whatever files and notes a data folder may hold. Nothing crashes,
-// and nothing is written beside the folder for kept input.
+// and nothing but the twins of marks is written beside the folder for kept input.
 #include <fuzzer/FuzzedDataProvider.h>
 #include <unistd.h>
 
@@ -65,7 +65,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   std::ignore =
       read_kept(root, [](const Path&, std::span<const Segment> cuts, bool) { MIXCAST_CHECK(!cuts.empty()); });
   std::ignore = read_notes(kept_in(root)).value().owed();
-  MIXCAST_CHECK(std::distance(fs::directory_iterator{root}, {}) == 1);
+  for (const Path& each : fs::directory_iterator{root})
+    MIXCAST_CHECK(each == kept_in(root) || each.extension() == ".owed");
   fs::remove_all(root);
   return 0;
 }

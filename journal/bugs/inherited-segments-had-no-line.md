@@ -9,7 +9,7 @@
 **Fix.** At least once, and at most once at each server. A primary already tells its partner of each push, after that segment's line. The partner keeps the last such number in `announced`, and at a takeover it writes the lines from there on, with `"inherited":true`.
 That entry had rejected heartbeats for this, since they are 50 ms apart. The word of a push follows its line at once, so a line repeats only if the kill or the cut comes between the two, or if the segment was too old to be pushed.
 
-**Left.** A server that has heard of no line since its machine's boot, or runs on a copy, writes none for what it inherits. Of a rest of over 1,000 segments, only the last 1,000 get one, since a longer read would hold up the failover.
+**Left.** A server that has heard of no line since its machine's boot, or runs on a copy, writes none for what it inherits (`Announced.AreThoseThatARebooted…`, expected to fail). Of a rest of over 1,000 segments, only the last 1,000 get one, since a longer read would hold up the failover.
 
 **Tests.** `Announced.*` and `product.unannounced`.
 

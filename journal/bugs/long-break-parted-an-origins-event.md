@@ -9,7 +9,7 @@
 **Fix.** Every new event's id has the API's tag, with the number 0 if there is no API, and only an end parts such an event. An empty folder goes on with the event that the key's mark has as open, and names what it lacks.
 `booted` and the code that measured leaps are gone. An event that format 4 began without the API keeps the old rule, so that last week's rehearsal does not join the first show after an upgrade.
 
-**Left.** Input that `mixcast origin` only spooled, over 30 minutes before it published anything, is still listed as an event of its own, and the export of its neighbor names it. To join it changed the events of a folder of 014d2145.
+**Left.** Input that `mixcast origin` only spooled, over 30 minutes before it published anything, is still listed as an event of its own, and the export of its neighbor names it. To join it changed the events of a folder of 014d2145. `SpooledWithoutTheApi.BeforeALongBreak…` is expected to fail.
 
 **Tests.** `Numbered.NoBreakPartsAnEventWithoutTheApi`, `EventIdentity.AnOriginThatStaysUp…` and `…AnEmptyFolderGoesOn…`.
 

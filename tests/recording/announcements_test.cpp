@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "tests/recording/kept.h"
+#include "tests/support/known_issue.h"
 
 namespace mixcast::testing {
 namespace {
@@ -59,6 +60,12 @@ TEST_F(Announced, AreNoneOfWhichThePartnerHasSpoken) {
 TEST_F(Announced, AreNoneOfAnotherEvent) {
   hear(46);
   EXPECT_THAT(take_over({2, kNumbered}), IsEmpty());
+}
+
+TEST_F(Announced, AreThoseThatARebootedServerGoesOnFrom) {
+  hear(46);
+  Announcements::forget(folder);
+  known_issue([&] { EXPECT_THAT(take_over(), ::testing::Contains(-49)); });
 }
 
 TEST_F(Announced, AreTheServersOwnAsOrdinaryLines) {

@@ -103,6 +103,31 @@ TEST_F(Numbered, WhatWasOnlySpooledBeforeOrAfterALongBreakIsInTheRecording) {
   EXPECT_GT(events[0].bytes, before.stream.size() + after.stream.size());
 }
 
+// It publishes at 1 h, and is ended at 3 h.
+class SpooledWithoutTheApi : public Numbered {
+ protected:
+  void hold_event(Duration spooled_at) {
+    later = 1h;
+    run({});
+    Keeper keeper{{.data = data, .alone = false}, disk};
+    const Footage input = film({.encoder = 2}, 50);
+    for (const Cut& cut : input.cuts(0, input.stream.size(), spooled_at)) keeper.add_cut(cut);
+    ASSERT_TRUE(keeper.sweep(kNever));
+    ASSERT_TRUE(write_note(data, end_note(last, kShowBegins + 3h, catalog().events().back().id)));
+  }
+};
+
+TEST_F(SpooledWithoutTheApi, AfterALongBreakIsInTheRecording) {
+  hold_event(2h);
+  EXPECT_EQ(open().events().size(), 1);
+}
+
+TEST_F(SpooledWithoutTheApi, BeforeALongBreakIsInTheRecording) {
+  hold_event(0h);
+  const std::size_t events = open().events().size();
+  known_issue([&] { EXPECT_EQ(events, 1); });
+}
+
 TEST_F(Numbered, AnEventThatAnEarlierVersionHasPartedKeepsBothRecordings) {
   run({1}, Joint::kBeginsEvent);
   later = 1h;
