@@ -32,7 +32,7 @@ A spool file's format travels between partners in two bits of a field, which for
 
 | Option | Verdict |
 | --- | --- |
-| A copy is in doubt unless its last run has a stop | A start and a stop without input leave no such marker, so a crash would taint every later copy. A copy from a restarted, idle server would pass. It remains for format 4, which has nothing else. |
+| A copy is in doubt unless its last run has a stop | A start and a stop without input leave no such marker, so a crash would taint every later copy. A copy from a restarted, idle server would pass. It remains for format 4, which has no such word, with [one more sign](bugs/stopped-folder-passed-for-a-hot-copy.md). |
 | A file that exists while the server runs | A backup that is added to never learns of its removal. |
 | A word in `newest` | Taken. That file is already the one that tells a copy, and is rewritten in place. |
 | Let a tracker or a viewer settle the doubt | They know only of what was published, and a tracker may echo the restored server's own word. Not built. |

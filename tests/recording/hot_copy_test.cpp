@@ -100,5 +100,26 @@ TEST_F(HotCopy, OfTheLastReleaseShowsByTheStopThatItLacks) {
   EXPECT_THAT(holes({.event = "3"}), names_copy());
 }
 
+TEST_F(HotCopy, OfTheLastReleaseIsNoneIfAStartHasFollowedTheCrash) {
+  unpack_released("b2691eab", scratch);
+  folder = scratch / "b2691eab/lone-killed";
+  const Path chunk = list_chunks(folder)->back();
+  std::filesystem::resize_file(chunk, read_chunk(chunk)->end);
+  EXPECT_THAT(holes({.event = "3"}), IsEmpty());
+}
+
+// The backup had listed the folder before the next chunk was begun.
+TEST_F(HotCopy, OfTheLastReleaseIsOneThoughItEndsWithAFullChunk) {
+  std::vector<Segment> run = numbered(show.cuts(0, show.starts[400]), 0);
+  for (Segment& segment : run) segment.run = {run.front().id, 0, {1, 0xab1}};
+  for (const std::span<Segment> part : {std::span{run}.first(200), std::span{run}.last(200)}) {
+    ASSERT_TRUE(running->commit(part));
+    running->end_chunk();
+  }
+  move_to_copy();
+  std::ofstream{folder / "newest"} << fmt::format("{0:015} {0:015}\n", run.back().id);
+  EXPECT_THAT(holes({}), names_copy());
+}
+
 }  // namespace
 }  // namespace mixcast::testing

@@ -8,13 +8,25 @@
 namespace mixcast {
 namespace {
 
-// Before format 5, only a stop after the last run tells. Before format 4, no folder shows that it is a copy.
+// A chunk that is being written has zeros ahead until it is full. A start after a crash cuts them off.
+bool was_cut_by_a_start(const Path& folder) {
+  const auto paths = list_chunks(folder).value_or(std::vector<Path>{});
+  if (paths.empty()) return false;
+  const auto last = read_chunk(paths.back());
+  if (!last || last->tail != Tail::kNone || last->segments.empty()) return false;
+  const bool opens_run = last->segments.front().id == last->segments.front().run.first;
+  const std::size_t full = opens_run || paths.size() < 2 ? kChunkBytes : size_of(paths.end()[-2]);
+  return last->end + 2 * kMaxSegmentBytes < full;
+}
+
+// Before format 5, only a stop or a start after the last run tells. Before format 4, no folder shows that it
+// is a copy.
 bool was_in_use(const Path& folder, const Catalog& catalog) {
   if (const Newest::Use use = Newest{folder}.use(); use != Newest::Use::kUnsaid)
     return use == Newest::Use::kRunning;
   if (catalog.runs().empty()) return false;
   const StoredRun& last = catalog.runs().back();
-  return last.id.first != 0 && !catalog.notes().stops.contains(last.last);
+  return last.id.first != 0 && !catalog.notes().stops.contains(last.last) && !was_cut_by_a_start(folder);
 }
 
 // Nothing if the folder is no hot copy, or all that it has is ended.
