@@ -65,9 +65,11 @@ class DamagedFile : public Kept, public ::testing::WithParamInterface<Harm> {
     fs::copy(from, to, fs::copy_options::recursive);
   }
 
-  // A start may refuse, and say why. It then spools some input, long after all events.
+  // A start may refuse only to keep a log that it cannot read. Otherwise it spools some input, long after all
+  // events.
   bool start_on(const Path& data, bool alone) {
-    if (!adopt_input_log(data, {}) || !Archive::open(data, disk)) return false;
+    if (!adopt_input_log(data, {})) return false;
+    EXPECT_TRUE(Archive::open(data, disk));
     if (alone) return true;
     Keeper next{{.data = data, .alone = false}, disk};
     for (const Cut& cut : show.cuts(0, show.starts[10], 10'000 * 24h)) next.add_cut(cut);
