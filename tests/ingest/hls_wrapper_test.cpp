@@ -133,14 +133,16 @@ TEST(Carrying, EachRunNamesItsRootOtherwise) {
 }
 
 // Of a segment of the last track that is carried from such a master playlist.
-std::string place_in(const std::string& audios, const std::string& variant, const std::string& segment) {
+std::string place_in(const std::string& audios, const std::string& variant, const std::string& segment,
+                     const std::string& moved_to = "") {
   const std::string url = "http://site/live/master.m3u8?key=1";
   const Master master =
       parse_master("#EXTM3U\n" + audios + "#EXT-X-STREAM-INF:BANDWIDTH=1,AUDIO=\"a\"\n" + variant).value();
   Lineup lineup = choose_lineup(master, url, {.is_carried = true}).value();
   survey(lineup, master, url);
-  const Track& track = lineup.tracks.back();
-  const std::string playlist = http::resolve_url(url, track.uri).value();
+  Track& track = lineup.tracks.back();
+  track.uri = http::resolve_url(url, track.uri).value();
+  const std::string playlist = moved_to.empty() ? track.uri : http::resolve_url(url, moved_to).value();
   const Place place =
       place_of({.url = http::resolve_url(playlist, segment).value(), .playlist_url = playlist}, track);
   EXPECT_EQ(track.has_rivals, !audios.empty());
@@ -164,6 +166,27 @@ TEST(Carrying, APlaceHasAllThatTellsASegmentFromTheSitesOthers) {
             "http://site/live/ ");
   EXPECT_EQ(place_in(audios("a.m3u8?l=en", "a.m3u8?l=es"), "v.m3u8", "1.ts?l=en"), "twin");
   EXPECT_EQ(place_in(audios("//en/a.m3u8", "//es/a.m3u8"), "v.m3u8", "1.ts"), "twin");
+}
+
+TEST(Carrying, APlaceIsThatWhichAPlayerSees) {
+  const std::string backup = "\n#EXT-X-STREAM-INF:BANDWIDTH=1\n/backup/v/i.m3u8";
+  const std::string folders = audios("en/i.m3u8", "es/i.m3u8");
+  EXPECT_EQ(place_in(folders, "v/i.m3u8" + backup, "1.ts"), "http://site/live/ en/");
+  EXPECT_EQ(place_in(folders, "v/i.m3u8", "1.ts", "S/en/i.m3u8"), "http://site/live/S/ en/");
+  EXPECT_EQ(place_in(audios("en.m3u8", "es.m3u8"), "v.m3u8", "1.ts", "en/i.m3u8"), "http://site/live/ en/");
+  EXPECT_EQ(place_in(audios("é/i.m3u8", "es/i.m3u8"), "v/i.m3u8", "1.ts"), "http://site/live/ é/");
+  EXPECT_EQ(place_in(audios("i.m3u8", "es/i.m3u8"), "v/i.m3u8", "1.ts"), "twin");
+}
+
+TEST(Carrying, AnEndTakesAllThatWasFetched) {
+  const Instant now{1h};
+  Wrapper wrapper{now, {}, kTwoVariants};
+  EXPECT_TRUE(
+      wrapper.add(now, {.name = "1.ts", .bytes = Bytes(60'000, 0xaa), .duration = 6s, .is_spare = true}));
+  std::ptrdiff_t carried = 0;
+  for (const auto& [due, packets] : wrapper.flush(now)) carried += std::ranges::count(packets, 0xaa);
+  EXPECT_GE(carried, 60'000);
+  EXPECT_TRUE(wrapper.is_empty());
 }
 
 TEST(Carrying, AFileThatIsHalfWrittenWaitsForItsRest) {

@@ -15,7 +15,7 @@ mock.timers.enable({ apis: ["setTimeout"] });
 const SIZE = 1000;
 const PICTURE_MS = 40;
 const content = (text) => Uint8Array.from(Buffer.alloc(SIZE, text));
-const requestTo = (path, type = "video", track = undefined) => requestFor({ type, track, url: `https://cdn.example${path}?signed=${Math.random()}`, seconds: 2 });
+const requestTo = (path, type = "video", track = undefined) => requestFor({ type, track, url: `https://cdn.example${path}${path.includes("?") ? "&" : "?"}signed=${Math.random()}`, seconds: 2 });
 
 class Player {
   now = 0;
@@ -121,6 +121,26 @@ test("another language is the CDN's, however long it has had the same sound", as
   assert.deepEqual(player.asked.slice(10), ["/live/spa/10.m4s", "/live/eng/11.m4s", "/live/eng/12.m4s"]);
 });
 
+for (const spanish of ["es/N.ts", "N.ts?lang=es"]) {
+  test(`so is one at ${spanish}, where the default language is at N.ts`, async () => {
+    const player = await Player.proven("video/");
+    for (const [index, [ours, theirs]] of [["a", "a"], ["b", "b"], ["c", "c"], ["hello", "hola"]].entries()) {
+      player.carry(`${index}.ts`, ours, [0, SIZE], { track: 1, rung: null });
+      await player.take(`/live/${spanish.replace("N", index)}`, theirs, { type: "audio" });
+    }
+  });
+}
+
+test("a variant beside the master playlist claims no other's folder, and a folder's name may be escaped", async () => {
+  const player = new Player();
+  for (const name of ["0", "1", "2"]) {
+    player.carry(`vidéo/${name}.ts`, `high ${name}`);
+    player.carry(`${name}.ts`, `low ${name}`, [0, 0], { track: 1 });
+    await player.take(`/live/${name === "1" ? "vidéo" : "vid%C3%A9o"}/${name}.ts`, `high ${name}`);
+  }
+  assert.equal(player.asked.length, 2);
+});
+
 test("each of the player's playlists needs a tie of its own, since only a query may tell their segments apart", async () => {
   const player = await Player.proven();
   player.carry("1.ts", "the first camera");
@@ -208,6 +228,15 @@ test("a name that the packager uses again never gets its old bytes", async () =>
   player.carry("3.ts", "before an outage");
   player.now += 10_000;
   await player.take("/live/3.ts", "three again");
+});
+
+test("a ring of names is served, though its first segments had no notice", async () => {
+  const player = new Player();
+  for (let index = 0; index < 30; ++index) {
+    if (index >= 3) player.carry(`${index % 6}.ts`, `segment ${index}`);
+    await player.take(`/live/${index % 6}.ts`, `segment ${index}`);
+  }
+  assert.equal(player.asked.length, 5);
 });
 
 test("a request waits only while the mesh is live, the buffer lasts, and more of the segment can come", async () => {

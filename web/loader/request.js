@@ -7,6 +7,7 @@
  * @property {string} name Its last step, and any byte range.
  * @property {string} folder All before that, and the playlist.
  * @property {Map<string, string>} prefixes Each way to cut the folder in two: the first part, by the digest of the second.
+ * @property {string[]} keys Of its query.
  * @typedef {Ask & Address} Request
  */
 
@@ -15,12 +16,16 @@ const DIGEST_DIGITS = 16;
 /** @param {BufferSource} bytes */
 export const hashOf = async (bytes) => [...new Uint8Array(await crypto.subtle.digest("SHA-256", bytes))].map((byte) => byte.toString(16).padStart(2, "0")).join("");
 
+/** @param {string} path Players differ in what they escape. */
+const bytesOf = (path) => Uint8Array.from(path.split(/(%[\da-f]{2})/i).flatMap((part, i) => (i % 2 ? [parseInt(part.slice(1), 16)] : [...new TextEncoder().encode(part)])));
+
 /** @type {(ask: Ask) => Promise<Request>} */
 export async function requestFor(ask) {
-  const [path] = ask.url.split(/[?#]/);
+  const [path, ...query] = ask.url.split("#")[0].split("?");
+  const keys = [...new URLSearchParams(query.join("?")).keys()];
   const folder = path.slice(0, path.lastIndexOf("/") + 1);
   const cuts = [...folder.matchAll(/\//g)].map(({ index }) => index + 1);
-  const digests = await Promise.all(cuts.map((cut) => hashOf(new TextEncoder().encode(folder.slice(cut)))));
+  const digests = await Promise.all(cuts.map((cut) => hashOf(bytesOf(folder.slice(cut)))));
   const prefixes = new Map(cuts.map((cut, i) => [digests[i].slice(0, DIGEST_DIGITS), folder.slice(0, cut)]));
-  return { ...ask, name: path.slice(folder.length) + (ask.range ? `?${ask.range.start}-${ask.range.end}` : ""), folder: `${ask.type} ${ask.track} ${folder}`, prefixes };
+  return { ...ask, name: path.slice(folder.length) + (ask.range ? `?${ask.range.start}-${ask.range.end}` : ""), folder: `${ask.type} ${ask.track} ${folder}`, prefixes, keys };
 }

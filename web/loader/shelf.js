@@ -24,6 +24,7 @@ import { tieOf, Ties } from "./ties.js";
 
 const MOST_KEPT = 16; // Of each track.
 const MOST_REMEMBERED = 16;
+const MOST_OVERTAKEN = 2; // A notice that comes after more requests is for a new segment with an old name.
 const MOST_STRAYS = 100;
 
 export class Parcel {
@@ -79,9 +80,9 @@ export class Shelf {
   #strays = [];
   /** @type {Parcel[]} The oldest first. */
   #parcels = [];
-  /** @type {Map<string, string | undefined>} The player's folders whose last segment was announced, each with its tie. */
+  /** @type {Map<string, import("./ties.js").Tie | undefined>} The player's folders whose last segment was announced, each with its tie. */
   #announced = new Map();
-  /** @type {{request: Request, sha256: string}[]} From the CDN, and yet without a notice. */
+  /** @type {{request: Request, sha256: string, later: number}[]} From the CDN, and yet without a notice. `later` requests have followed. */
   #fetched = [];
   /** @type {Request[]} For video, the newest first. That one's notice may be yet to come. */
   #asked = [];
@@ -126,6 +127,7 @@ export class Shelf {
 
   /** @param {Request} request */
   noteAsked(request) {
+    this.#fetched = this.#fetched.filter((each) => each.request.type !== request.type || ++each.later <= MOST_OVERTAKEN);
     if (request.type !== "video") return;
     this.#asked = [request, ...this.#asked.slice(0, 1)];
     this.#followPlayer();
@@ -133,7 +135,7 @@ export class Shelf {
 
   /** @type {(request: Request, sha256: string) => void} The CDN has answered with this. */
   noteFetched(request, sha256) {
-    this.#fetched = [...this.#fetched, { request, sha256 }].slice(-MOST_REMEMBERED);
+    this.#fetched = [...this.#fetched, { request, sha256, later: 0 }].slice(-MOST_REMEMBERED);
     this.#compare();
   }
 
@@ -148,7 +150,16 @@ export class Shelf {
 
   /** @param {Request} request */
   #claims(request) {
-    return this.#parcels.filter(({ notice, isSpent }) => !isSpent && tieOf(notice, request));
+    return this.#parcelsAt(request).filter(({ isSpent }) => !isSpent);
+  }
+
+  /** @param {Request} request Of the folders with which its own ends, only the longest counts. */
+  #parcelsAt(request) {
+    // Audio with more in its query than the video has may be told by that from the audio that is carried.
+    if (request.type === "audio" && this.#asked[0] && request.keys.some((key) => !this.#asked[0].keys.includes(key))) return [];
+    const prefixes = this.#parcels.map(({ notice }) => tieOf(notice, request)?.prefix.length ?? NaN);
+    const shortest = Math.min(...prefixes.filter(Boolean));
+    return this.#parcels.filter(({ notice }, i) => notice.name === request.name && prefixes[i] === shortest);
   }
 
   /** @param {Parcel} parcel */
@@ -183,15 +194,18 @@ export class Shelf {
     const ready = this.#fetched.filter(({ request }) => this.#claims(request).length > 0);
     this.#fetched = this.#fetched.filter((each) => !ready.includes(each));
     for (const { request, sha256 } of ready) {
-      for (const { notice } of this.#claims(request)) this.#ties.judge(tieOf(notice, request) ?? "", notice.sha256, sha256);
+      for (const { notice } of this.#claims(request)) {
+        const tie = tieOf(notice, request);
+        if (tie) this.#ties.judge(tie, notice.sha256, sha256);
+      }
       this.spend(request);
     }
   }
 
   // A wrong guess costs only bytes, so it needs no tie.
   #followPlayer() {
-    const rungsOf = (/** @type {Request} */ request) => this.#parcels.filter(({ notice }) => notice.rung !== null && tieOf(notice, request)).map(({ notice }) => notice.rung);
+    const rungsOf = (/** @type {Request} */ request) => this.#parcelsAt(request).flatMap(({ notice }) => notice.rung ?? []);
     const rungs = this.#asked.map(rungsOf).find((each) => each.length > 0);
-    if (rungs && !rungs.includes(this.wantedRung)) this.wantedRung = rungs[0];
+    if (rungs && rungs.every((rung) => rung !== this.wantedRung)) this.wantedRung = rungs[0];
   }
 }

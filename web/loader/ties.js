@@ -1,35 +1,33 @@
-// Which of the player's addresses are which of the packager's.
-//
-// The two have other hosts, first folders and signatures. All that follows must be the same, since that is what tells one
-// language, quality or ad from another. The beginnings are tied once different segments have had the announced hashes at
-// the CDN, for each of the player's playlists. What the mesh has brought proves nothing.
-
-/** @typedef {import("./shelf.js").Notice} Notice */
+/**
+ * @typedef {import("./request.js").Request} Request
+ * @typedef {{key: string, root: string, prefix: string}} Tie
+ */
 
 const PROOFS = 2;
 const MOST_TIES = 16;
 
-/** @type {(notice: Notice, request: import("./request.js").Request) => string | undefined} The tie by which that is the segment asked for. */
-export function tieOf({ name, place }, request) {
-  const prefix = name === request.name && place && request.prefixes.get(place.folders);
-  return prefix ? `${place.root} ${request.type} ${request.track} ${prefix}` : undefined;
+/** @type {(notice: import("./shelf.js").Notice, request: Request) => Tie | undefined} That by which the request is for the notice's folder. */
+export function tieOf({ place }, request) {
+  const prefix = place && request.prefixes.get(place.folders);
+  return prefix ? { key: `${place.root} ${request.type} ${request.track} ${prefix}`, root: place.root, prefix } : undefined;
 }
 
 export class Ties {
-  /** @type {Map<string | undefined, Set<string>>} The hashes that speak for each, the latest tie last. */
-  #proofs = new Map();
+  /** @type {{tie: Tie, proofs: Set<string>}[]} With the hashes that speak for each, the latest last. */
+  #known = [];
 
-  /** @param {string | undefined} tie */
+  /** @param {Tie | undefined} tie A prefix within another of the same root is a folder of the site's own, such as another language's. */
   holds(tie) {
-    return (this.#proofs.get(tie)?.size ?? 0) >= PROOFS;
+    if (!tie || this.#known.some(({ tie: { root, prefix } }) => root === tie.root && prefix !== tie.prefix && tie.prefix.startsWith(prefix))) return false;
+    return this.#known.some((each) => each.tie.key === tie.key && each.proofs.size >= PROOFS);
   }
 
-  /** @type {(tie: string, announced: string, fetched: string) => void} One hash that differs undoes it. */
+  /** @type {(tie: Tie, announced: string, fetched: string) => void} One hash that differs undoes it. */
   judge(tie, announced, fetched) {
-    const proofs = this.#proofs.get(tie) ?? new Set();
-    this.#proofs.delete(tie);
+    const proofs = this.#known.find((each) => each.tie.key === tie.key)?.proofs ?? new Set();
+    this.#known = this.#known.filter((each) => each.tie.key !== tie.key);
     if (announced !== fetched) return;
     if (proofs.size < PROOFS) proofs.add(fetched);
-    this.#proofs = new Map([...this.#proofs.set(tie, proofs)].slice(-MOST_TIES));
+    this.#known = [...this.#known, { tie, proofs }].slice(-MOST_TIES);
   }
 }

@@ -13,7 +13,7 @@ struct Track {
   std::string language;  // Of audio, as the master playlist has it.
   int depth = 0;  // By how many folders it lies below the one that holds all of the master's playlists.
   bool has_rivals = false;  // A player may choose another of its kind, which is not followed.
-  bool has_twin = false;    // Such a one differs from it only in its host or query.
+  bool has_twin = false;    // Such a one differs from it only as a CDN may: in host, first folders or query.
 
   [[nodiscard]] bool is_variant() const { return program != 0; }
 };

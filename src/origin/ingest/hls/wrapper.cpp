@@ -115,9 +115,8 @@ void Wrapper::untie(std::size_t track) {
 void Wrapper::tell_of_doubt(std::size_t track) {
   if (std::exchange(queues_[track].is_told, true)) return;
   const Track& own = lineup_.tracks[track];
-  tell(fmt::format(
-      "players take {} from the CDN, since only a query or a host may tell it from another playlist",
-      own.is_variant() ? "the variant " + own.rung_name : "the audio"));
+  tell(fmt::format("players take {} from the CDN, since its addresses are too like those of another playlist",
+                   own.is_variant() ? "the variant " + own.rung_name : "the audio"));
 }
 
 bool Wrapper::is_full() const {
@@ -159,6 +158,13 @@ std::vector<Muxer::Paced> Wrapper::poll(Instant now) {
                        .aligned = true});
   }
   return {{.packets = std::move(out)}};
+}
+
+// The pictures run ahead of the clock, so none is larger than usual.
+std::vector<Muxer::Paced> Wrapper::flush(Instant now) {
+  std::vector<Paced> pictures = poll(now);
+  while (!is_empty()) pictures.push_back(std::move(poll(next_wakeup()).front()));
+  return pictures;
 }
 
 Bytes Wrapper::notice_of(const Parcel& parcel) const {
