@@ -13,3 +13,6 @@ An origin whose spool is a second behind has the log keep everything. On plain s
 **Test.** `Rolling.ItIsShortUntil…`, `Rolling.WhatItHasOfABacklogStays…`, `InputLog.OneThatIsShort…`, and "is named if the disk is full" in `product.lost_input`.
 
 **Cost.** None while the disk has room.
+
+**A wrong guess.** With `--transcode`, 0.45 s always wait, and a plain full disk then failed the export in 1 of 6 runs: the archive ran on in room that it had reserved, while the log had none.
+Freeing the log's old files sooner made that 4 of 8, since the archive took their room. Now the log allots that room to its newest file, and 10 of 10 runs export whole.

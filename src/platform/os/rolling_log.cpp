@@ -1,6 +1,7 @@
 #include "platform/os/rolling_log.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include "platform/os/pipe.h"
 
@@ -108,9 +109,7 @@ void RollingLog::run(const std::stop_token& stop) {
     if (!untaken) continue;
     note_shortfall(std::max(taken, logged) < due);
     // A backlog has no other copy, so it waits for room.
-    outcome || !shortfall_.empty() || (taken < end && !has_gap_)
-        ? remove_taken(taken, outcome ? kTimeToStore : 0s)
-        : begin_anew();
+    outcome || !shortfall_.empty() || (taken < end && !has_gap_) ? remove_taken(taken) : begin_anew();
   }
 }
 
@@ -202,13 +201,26 @@ void RollingLog::note_shortfall(bool lacks_some) {
   std::ignore = sync_path(folder_);
 }
 
-// One more stays than the reader has taken, in case it was held up before it could store that. On a full disk
-// no others do, since new bytes need their room.
-void RollingLog::remove_taken(std::uint64_t taken, Duration wait) {
+// One more stays than the reader has taken, in case it was held up before it could store that.
+void RollingLog::remove_taken(std::uint64_t taken) {
   const Instant now = host_now();
   for (File& file : files_) file.taken = std::min(file.taken, file.end <= taken ? now : kNever);
-  for (; files_.size() > 2 && files_[1].taken <= now - wait; files_.pop_front())
+  if (!pending_.empty()) return recycle_oldest();
+  for (; files_.size() > 2 && files_[1].taken < now - kTimeToStore; files_.pop_front())
     ::unlink(files_.front().path.c_str());
+}
+
+// On a full disk, its room goes to the newest. The reader's archive would otherwise take it, and run on for
+// seconds beside a log that has nothing.
+void RollingLog::recycle_oldest() {
+  struct stat oldest {};
+  if (files_.size() <= 2 || files_[1].taken == kNever) return;
+  ::stat(files_.front().path.c_str(), &oldest);
+  ::unlink(files_.front().path.c_str());
+  files_.pop_front();
+  const Fd newest{::open(files_.back().path.c_str(), O_WRONLY | O_CLOEXEC)};
+  ::fallocate(newest.get(), FALLOC_FL_KEEP_SIZE, ::lseek(newest.get(), 0, SEEK_END),
+              oldest.st_blocks * S_BLKSIZE);
 }
 
 // A number is skipped, since a power cut may bring removed files back.

@@ -51,7 +51,8 @@ class RollingLog {
   Result<> sync();
   void note_stored(std::uint64_t end, bool is_written, std::uint64_t backlog);
   void note_shortfall(bool lacks_some);
-  void remove_taken(std::uint64_t taken, Duration wait);
+  void remove_taken(std::uint64_t taken);
+  void recycle_oldest();
   void begin_anew();
 
   const Path folder_;
