@@ -16,6 +16,8 @@ And the waiting sender's mark had been given a later time than its true one, to 
 **Fix.** `find_place` lays the two streams over each other by the frames of every track, and takes the way that explains most of the log. If they have no frame in common, the whole log is kept behind the mark of a loss. The waiting sender's mark has its true time.
 An offset in the log would end the guessing. But the transcoder adds bytes and the origin leaves some out, so each stored record would need a second offset, and older logs would still need the search.
 
+**A bug in the fix.** After a power cut, the log of a stream without audio had only pictures from before the first keyframe, and was called a loss. A log that has its encoder's coming cannot begin beyond the origin's end.
+
 **Test.** `LogRest.SoundShowsThePlace…`, `AnEncoderThatBeginsLikeTheLast…` and `ALogThatBeginsBeyondTheEnd…`.
 
 **What remains.** A still with silence, at a standby that has moved its timestamps, still passes for stored.

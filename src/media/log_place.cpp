@@ -69,11 +69,10 @@ ByteView within_reach(ByteView log, Instant reached) {
   return log;
 }
 
-// The offset of its mark.
-std::optional<std::size_t> last_loss_in(ByteView log) {
+std::optional<std::size_t> offset_of_last(ConnectionMark::Kind kind, ByteView log) {
   for (std::size_t end = log.size(); end > 0; end -= kTsPacketBytes) {
     const auto mark = ConnectionMark::parse(TsPacket{log.subspan(end - kTsPacketBytes, kTsPacketBytes)});
-    if (mark && mark->kind == ConnectionMark::Kind::kInputMissing) return end - kTsPacketBytes;
+    if (mark && mark->kind == kind) return end - kTsPacketBytes;
   }
   return std::nullopt;
 }
@@ -140,7 +139,7 @@ std::optional<LogPlace> find_place(const StreamEnd& end, ByteView log) {
   const std::vector<Frame> logged = frames_in(reachable);
   if (end.packets.empty()) return LogPlace{};
   // The origin's end may lie in what the log has lost.
-  const auto loss = last_loss_in(reachable);
+  const auto loss = offset_of_last(ConnectionMark::Kind::kInputMissing, reachable);
   const bool ends_in_loss = loss && (logged.empty() || logged.back().offset < *loss);
   const LogPlace behind = ends_in_loss ? LogPlace{*loss} : unreached;
   if (logged.empty()) return behind;
@@ -172,7 +171,10 @@ std::optional<LogPlace> find_place(const StreamEnd& end, ByteView log) {
     return (ends_in_loss || each.offset >= loss.value_or(0)) &&
            std::ranges::count(had, each.look, &Frame::look) > 0;
   });
-  return is_behind ? std::optional{behind} : std::nullopt;
+  // The origin has got beyond that encoder's coming, so all that is logged of it came before its first
+  // keyframe.
+  const bool has_opening = !loss && offset_of_last(ConnectionMark::Kind::kBegan, reachable);
+  return is_behind || has_opening ? std::optional{behind} : std::nullopt;
 }
 
 }  // namespace mixcast

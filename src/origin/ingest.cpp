@@ -24,7 +24,6 @@ constexpr Duration kPause = 200ms;
 constexpr Duration kWaking = 400ms;  // For the writer to find what has come in a pause.
 constexpr Duration kSlowWaking = 1s;
 constexpr Duration kPromptAnswer = 50ms;
-constexpr Duration kLongestHalt = 10s;
 constexpr Duration kLongestWaitForKeyframe = 2s;
 
 constexpr std::string_view kNotTs = "the input is not MPEG-TS (with ffmpeg, use -f mpegts)";
@@ -214,7 +213,7 @@ bool Ingest::has_patience(Instant now, bool waits_for_room) {
   if (!read_since_end_ || (reading() ? unread_bytes(fd_) > 0 : waits_for_room)) last_progress_ = now;
   if (!read_since_end_ && log_bytes_) most_backlog_ += log_bytes_();
   read_since_end_ = read_since_end_.value_or(0);
-  if (*read_since_end_ > most_backlog_ || now - last_progress_ > kLongestHalt) leave_backlog(true);
+  if (*read_since_end_ > most_backlog_ || now - last_progress_ > longest_halt_) leave_backlog(true);
   return !has_left_backlog_;
 }
 
@@ -229,14 +228,15 @@ void Ingest::leave_backlog(bool is_certain) {
 
 void Ingest::lose(std::string_view what, Instant at) {
   warnings_.push_back(fmt::format("lost {}: the recording lacks it", what));
-  mark_loss(at);
+  mark_loss(at, std::min(asked_at_, host_now()));
 }
 
 // After an End, the present would be the next event's. Losses with no cut between them are one.
-void Ingest::mark_loss(Instant at) {
+void Ingest::mark_loss(Instant at, Instant until) {
   const Instant without_cut = read_since_end_ ? began_ : host_now();
-  if (std::exchange(last_loss_, next_source_.offset) == next_source_.offset || !on_loss_) return;
-  on_loss_(std::min(last_born_ != kLongAgo ? last_born_ : without_cut, at));
+  const bool is_known = std::exchange(last_loss_, next_source_.offset) == next_source_.offset;
+  if ((is_known && until == kLongAgo) || !on_loss_) return;
+  on_loss_(std::min(last_born_ != kLongAgo ? last_born_ : without_cut, at), until);
 }
 
 void Ingest::finish(Instant now) {

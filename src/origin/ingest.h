@@ -29,8 +29,9 @@ class Ingest {
   void keep_early_sound(std::function<void(const Cut&)> keep) { on_early_sound_ = std::move(keep); }
   // It hears when an encoder comes or goes, after the cuts that precede that and before those that follow.
   void keep_marks(std::function<void(const ConnectionMark&)> keep) { on_mark_ = std::move(keep); }
-  // It hears that input has arrived and is lost, with the birth of the last cut before that, if any.
-  void keep_losses(std::function<void(Instant)> keep) { on_loss_ = std::move(keep); }
+  // It hears that input has arrived and is lost, with the birth of the last cut before that, if any, and
+  // the time until which it may have come.
+  void keep_losses(std::function<void(Instant, Instant)> keep) { on_loss_ = std::move(keep); }
   // For an End, which waits for no more than can have been waiting: how much the writer has on the disk.
   void measure_log_by(std::function<std::size_t()> measure) { log_bytes_ = std::move(measure); }
   // After every sleep, with whether interest() was ready. It fails, and ends, on input that is not MPEG-TS
@@ -58,6 +59,8 @@ class Ingest {
   // have been waiting, or if nothing of it comes. Only the second waits for room however long.
   void close_once_read(Instant now);
   [[nodiscard]] bool owes_backlog(Instant now);
+  // A partner has ended the event, and waits only so long for word of a loss.
+  void shorten_patience() { longest_halt_ = 5s; }
   // All that it has read from a backlog was born before this.
   [[nodiscard]] Instant caught_up_at() const { return caught_up_at_; }
   [[nodiscard]] std::optional<Cut> poll_cut();
@@ -99,7 +102,7 @@ class Ingest {
   void leave_backlog(bool is_certain = false);
   // The only way to say that input is lost. mixcast-ingest has said it already when its mark comes.
   void lose(std::string_view what, Instant at);
-  void mark_loss(Instant at);
+  void mark_loss(Instant at, Instant until = kLongAgo);
   void finish(Instant now);
   Result<> read(Instant now);
   void take(Instant now, Instant read, const TsPacket& packet);
@@ -117,7 +120,7 @@ class Ingest {
   std::function<void(Cut&)> on_cut_;
   std::function<void(const Cut&)> on_early_sound_;
   std::function<void(const ConnectionMark&)> on_mark_;
-  std::function<void(Instant)> on_loss_;
+  std::function<void(Instant, Instant)> on_loss_;
   std::function<bool()> writer_is_paused_;
   std::function<std::size_t()> log_bytes_;
   const Instant began_ = host_now();
@@ -140,6 +143,7 @@ class Ingest {
   bool catching_up_ = false;
   std::optional<std::size_t> read_since_end_;
   Instant last_progress_ = kLongAgo;
+  Duration longest_halt_ = 10s;
   Instant asked_at_ = kNever;
   std::optional<std::int64_t> last_loss_;  // Its offset in the take.
   bool disk_is_behind_ = false;

@@ -22,7 +22,6 @@ constexpr Rate kOneCoreUplink = Rate::kbps(250'000);
 constexpr Duration kMaxWaitToEnd = 5s;      // For the trackers, to tell them that the event is over.
 constexpr Duration kLongestEnding = 700ms;  // SIGTERM allows 2 s.
 constexpr Duration kLongestSaving = 1s;     // The disk then has 0.5 s, until the process is ended.
-constexpr Duration kMostUnstored = 400ms;   // A crash may cost as much.
 constexpr const char* kWhenFull =
     ". Nothing is sent that is not stored. Free some room, or start again with --oldest-gives-way or "
     "--keep-mb";
@@ -258,7 +257,9 @@ class OriginHost {
       inform(*news);
       if (options_.on_news) options_.on_news(*news);
     }
-    if (partnership_->dismissal() && driver_->spares().may_leave(now)) dismiss();
+    if (partnership_->dismissal()) ingest_.shorten_patience();
+    const bool is_closing = end_wished_ != kNever && !ingest_.ended();
+    if (partnership_->dismissal() && !is_closing && driver_->spares().may_leave(now)) dismiss();
     if (!may_rest() && partnership_->gives_up(now)) give_up();
   }
 

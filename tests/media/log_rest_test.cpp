@@ -116,6 +116,10 @@ TEST(LogRest, AnEndThatMayLieInADamagedPartOfTheLogIsALoss) {
   EXPECT_TRUE(std::ranges::search(rest, gap) && std::ranges::search(rest, pictures(18, 20)));
 }
 
+TEST(LogRest, ALogThatEndsBeforeTheFirstKeyframeIsNoLoss) {
+  EXPECT_EQ(rest_of_log({pictures(10, 15), kFirst + 1s}, join({mark(kBegan), pictures(5, 8)})), Bytes{});
+}
+
 TEST(LogRest, ItEndsBeforeWhatAPowerCutLeftUnwritten) {
   const Bytes log = join({pictures(0, 20), packet(kVideoPid), Bytes(kTsPacketBytes), pictures(21, 25)});
   EXPECT_EQ(rest_of_log({pictures(0, 15), kFirst}, log), pictures(15, 20));

@@ -6,6 +6,7 @@ import { readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { describe } from "node:test";
 
+import { Api } from "./api.mjs";
 import { KEY, story } from "./day.mjs";
 import { until } from "./harness.mjs";
 import { succeeds } from "./pair.mjs";
@@ -33,10 +34,10 @@ const HANGING = `ssize_t recvfrom(int fd, void* to, size_t size, int flags, void
   }`;
 
 // The encoder has got rid of its clip, of which the server reads nothing.
-async function sendToHungInput(day, show) {
+async function sendToHungInput(day, show, index = 0) {
   await show.makeClip("unread.ts", 1, 15, "-b:v 100k");
   writeFileSync(join(show.folder, "hang"), "");
-  await show.ffmpeg(`-re -i unread.ts -c copy -f mpegts udp://${day.pair.hosts[0]}:9000?pkt_size=1316`).exited;
+  await show.ffmpeg(`-re -i unread.ts -c copy -f mpegts udp://${day.pair.hosts[index]}:9000?pkt_size=1316`).exited;
 }
 
 async function startHanging(day, show) {
@@ -204,6 +205,21 @@ describe("Input that a hung mixcast-ingest has not read", { concurrency: true },
     await day.startAlone();
     await day.play(0, 0);
     await expectEndNames(day, show, 0);
+  });
+
+  story("is named by a primary that did not get it", async (day, show) => {
+    day.pair.startEtcd();
+    show.enter = ["env", show.preload(HANGING)];
+    for (const index of [0, 1]) {
+      const [host, flags] = [day.pair.hosts[index], ["--no-port-mapping", "--stream-key", KEY]];
+      day.apis[index] = new Api((await day.pair.start(index, ...flags, "--input", `rtmp://${host}:1935`, "--input", `udp://${host}:9000`)).control);
+    }
+    const [acting, other] = await day.elected();
+    await day.play(0, 0, 1);
+    await sendToHungInput(day, show, other);
+    const { status, body } = await day.apis[acting].ask("POST", "events/1/end");
+    assert.equal(status, 202, JSON.stringify(body));
+    await expectEndNames(day, show, acting);
   });
 
   story("is named by the End of an event that has no other input", async (day, show) => {

@@ -17,7 +17,7 @@ using ::testing::StartsWith;
 class InputLoss : public Ingesting {
  protected:
   InputLoss() {
-    ingest.keep_losses([this](Instant) { ++marks; });
+    ingest.keep_losses([this](Instant, Instant) { ++marks; });
     ingest.keep_early_sound([this](const Cut& cut) { early_sound = join({early_sound, cut.media}); });
   }
   ~InputLoss() override {

@@ -92,6 +92,7 @@ Result<> Keeper::sweep(Instant due) {
     Result<> written = cuts.empty() ? Result<>{} : append(cuts);
     const bool waits = !written || (cuts.empty() && is_needed(unwritten_.front()));
     if (waits && unwritten_bytes_ <= kMostUnwritten) return written;
+    if (waits) given_up_from_ = std::min(given_up_from_, Instant{unwritten_.front().born.time_since_epoch()});
     for (std::size_t count = std::max<std::size_t>(cuts.size(), 1); count > 0;
          --count, unwritten_.pop_front())
       unwritten_bytes_ -= unwritten_.front().size;

@@ -43,6 +43,8 @@ class Keeper {
   Result<> sweep(Instant due);
   // The earliest birth of a cut that it needs and has yet to write, or kNever.
   [[nodiscard]] Instant first_unwritten() const;
+  // The same of those that it has given up since the last call.
+  [[nodiscard]] Instant take_given_up() { return std::exchange(given_up_from_, kNever); }
   // With partners: says that this process has written all of its input.
   void seal();
   // With partners: what it has written since the last call.
@@ -91,6 +93,7 @@ class Keeper {
   Path given_up_;                  // The first of ours that has made room.
   std::deque<Segment> unwritten_;  // Their births are by the host's clock.
   std::size_t unwritten_bytes_ = 0;
+  Instant given_up_from_ = kNever;
   SegmentId before_first_ = 0;  // The number before that of this process's first cut.
   SegmentId next_cut_ = 1;
   SegmentId first_held_ = INT64_MAX;

@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kSweepPeriod = 25ms;
 constexpr Duration kThinningPeriod = 1s;
+// An export takes a mark in its last second for a loss beyond its end, so a mark stops short of its own.
+constexpr Duration kLastStretch = 2s;
 // With this much waiting, a sweep begins early.
 constexpr std::size_t kMuchMail = 8 << 20;
 // Only a disk that hangs lets this much gather.
@@ -34,8 +36,10 @@ void KeeperThread::add_early_sound(const Cut& cut) {
   mail_.early_sound.push_back(cut);
 }
 
-void KeeperThread::add_loss(Instant after) {
-  const KeptLoss loss = unread_input(data_, date(after), is_alone_ ? last_stored_.load() : 0);
+void KeeperThread::add_loss(Instant after, Instant until) {
+  const Instant last = is_alone_ ? after : std::max(after, until - kLastStretch);
+  KeptLoss loss = unread_input(data_, date(last), is_alone_ ? last_stored_.load() : 0);
+  loss.held.first.born = date(after);
   note_unread(loss);
   const std::lock_guard lock{mutex_};
   if (!is_alone_) commits_.push_back({.file = loss.file, .held = loss.held, .closes_file = true});
@@ -93,6 +97,7 @@ void KeeperThread::run(const std::stop_token& stop, Keeper::Config config) {
     const bool over = over_;
     const Result<> swept = sweep(keeper, over ? kNever : host_now() - Keeper::kPatience);
     if (over && swept) keeper.seal();
+    if (swept || (over && !all_settled_)) mark_unkept(refused_from_);
     std::unique_lock lock{mutex_};
     for (KeptCommit& commit : keeper.take_commits()) commits_.push_back(std::move(commit));
     all_settled_ = over;
@@ -103,6 +108,15 @@ void KeeperThread::run(const std::stop_token& stop, Keeper::Config config) {
   }
   outcome_ = sweep(keeper, kNever);
   if (outcome_) keeper.seal();
+  if (!all_settled_) mark_unkept(refused_from_);
+}
+
+// A lone origin may yet publish such cuts, or find them in its log.
+void KeeperThread::mark_unkept(Instant from) {
+  from = std::min(from, std::exchange(given_up_from_, kNever));
+  if (is_alone_ || from > last_born_ - kMostUnstored) return;
+  warn("lost input that the disk did not take: the recording lacks it, unless a partner has it");
+  add_loss(std::min(from, last_born_ - kLastStretch), last_born_);
 }
 
 void KeeperThread::thin(const std::stop_token& stop, const Keeper::Config& config) {
@@ -122,10 +136,13 @@ Result<> KeeperThread::sweep(Keeper& keeper, Instant due) {
   for (const Cut& cut : mail.early_sound) keeper.add_early_sound(cut);
   for (const Cut& cut : mail.cuts) keeper.add_cut(cut);
   keeper.skip_cuts(mail.dropped_cuts);
+  if (!mail.cuts.empty()) last_born_ = mail.cuts.back().born;
+  if (mail.dropped_cuts > 0) given_up_from_ = std::min(given_up_from_, std::exchange(last_born_, host_now()));
   if (first_held_ != 0) keeper.hold_from(first_held_);
   for (const Segment& segment : mail.stored) keeper.add_stored(segment);
   // The sync then serves the younger cuts too, so a standby makes only four a second.
   Result<> swept = keeper.sweep(keeper.first_unwritten() < due ? kNever : due);
+  given_up_from_ = std::min(given_up_from_, keeper.take_given_up());
   refused_from_ = swept ? kNever : keeper.first_unwritten();
   if (swept || !is_alone_) swept_at_ = host_now();
   return swept;

@@ -8,6 +8,8 @@
 
 namespace mixcast {
 
+inline constexpr Duration kMostUnstored = 400ms;  // A crash may cost as much.
+
 // Runs a Keeper and a Thinner off the network's thread. Any thread may call it, and only finish() and
 // add_loss() block.
 class KeeperThread {
@@ -22,8 +24,9 @@ class KeeperThread {
   [[nodiscard]] EventTime date(Instant at) const { return EventTime{at.time_since_epoch() + offset_.load()}; }
   void add_cut(const Cut& cut);
   void add_early_sound(const Cut& cut);
-  // As unread_input() in files.h. It is marked when this returns, so that no End overtakes it.
-  void add_loss(Instant after);
+  // As unread_input() in files.h. It is marked when this returns, so that no End overtakes it. With
+  // partners it may reach `until` a later time, through which another's video must run.
+  void add_loss(Instant after, Instant until);
   void add_stored(const Segment& segment);
   // The earliest birth of a cut that the disk refuses, or kNever.
   [[nodiscard]] Instant refused_from() const { return refused_from_; }
@@ -56,6 +59,7 @@ class KeeperThread {
   void run(const std::stop_token& stop, Keeper::Config config);
   void thin(const std::stop_token& stop, const Keeper::Config& config);
   Result<> sweep(Keeper& keeper, Instant due);
+  void mark_unkept(Instant from);
   void serve_fetch(const Keeper& keeper);
 
   const Path data_;
@@ -76,6 +80,8 @@ class KeeperThread {
   std::pair<SegmentId, SegmentId> written_;
   std::optional<std::pair<SegmentId, SegmentId>> to_fetch_;
   std::optional<std::map<SegmentId, Bytes>> fetched_;
+  Instant last_born_ = kLongAgo;  // These two are the thread's.
+  Instant given_up_from_ = kNever;
   Result<> outcome_;
   std::jthread thread_;
 };
