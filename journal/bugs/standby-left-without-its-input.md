@@ -8,6 +8,7 @@
 By reading, a server with partners also left no mark of input that its spool had been unable to write.
 
 **Fix.** It stays until its input is closed, and gives a hung process 5 s, since the primary waits only 10. In a pair, such a mark reaches from the last cut to the End. So does that of input which the disk has refused.
+End was then still 200, since its trial export had run before the mark. Where there is any mark, the trial is repeated once the server has finished.
 
 **Test.** "is named by a primary that did not get it" in `product.lost_input`, and `UnkeptInput.*`.
 

@@ -96,6 +96,16 @@ TEST(InputLog, DamageToItsLabelOrItsBytesIsNeverExportedInSilence) {
   }
 }
 
+TEST(InputLog, AReadThatAStartOvertakesFails) {
+  const Scratch scratch;
+  const Path data = scratch / "";
+  leave_log(data, keyframe(3));
+  ASSERT_TRUE(adopt_input_log(data));
+  leave_log(data, join({keyframe(3), frame(3, false, 100ms)}));
+  EXPECT_FALSE(read_kept(
+      data, [&](const Path&, std::span<const Segment>, bool) { EXPECT_TRUE(adopt_input_log(data)); }));
+}
+
 TEST(InputLog, FilesThatAPowerCutHasLeftUnwrittenAreNoLoss) {
   const Scratch scratch;
   const Path data = scratch / "";

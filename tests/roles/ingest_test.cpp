@@ -89,7 +89,7 @@ TEST_F(Ingesting, AStopReadsAllThatTheWriterHasWritten) {
 
 TEST_F(Ingesting, ABacklogThatAStopLeavesInThePipeIsALoss) {
   std::vector<Instant> losses;
-  ingest.keep_losses([&](Instant after) { losses.push_back(after); });
+  ingest.keep_losses([&](Instant after, Instant) { losses.push_back(after); });
   const Instant born = now;
   write(keyframe(3));
   write_all(source.writing.get(), frame(300));
@@ -99,7 +99,7 @@ TEST_F(Ingesting, ABacklogThatAStopLeavesInThePipeIsALoss) {
 
 TEST_F(Ingesting, ABacklogThatAnEndGivesUpIsOneLoss) {
   int losses = 0;
-  ingest.keep_losses([&](Instant) { ++losses; });
+  ingest.keep_losses([&](Instant, Instant) { ++losses; });
   write(keyframe(3));
   announce_backlog(source.writing.get(), true);
   EXPECT_TRUE(ingest.owes_backlog(now));

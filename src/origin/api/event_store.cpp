@@ -3,6 +3,7 @@
 #include <sstream>
 
 #include "base/crypto/hex.h"
+#include "origin/archive/kept/files.h"
 #include "origin/archive/key_mark.h"
 #include "origin/archive/spooled_event.h"
 #include "platform/os/stop.h"
@@ -277,6 +278,9 @@ void EventStore::read_archive() {
   for (const auto& [event, closing] : std::exchange(finishing_, {})) {
     next.close(closed_ = event, *catalog, closing.newest);
     served.insert(event);
+    // A standby marks a loss of its input only as it leaves.
+    if (std::ranges::any_of(list_owed(config_.data).value_or(std::set<Path>{}), is_unread_input))
+      forget_trial(event);
     if (closing.has_all) held_.insert(event);
     if (closing.met_all) unpublished_since_[event] = kLongAgo;
   }

@@ -372,6 +372,7 @@ void note_unread(const KeptLoss& loss) {
 
 Result<std::vector<KeptLoss>> read_kept(const Path& data, const KeptVisitor& visit, const Scope& scope,
                                         const std::stop_token& stop) {
+  const auto before = spool_bytes_beside_log(data);
   const auto files = list_owed(data);
   if (!files) return fail("{}", files.error());
   std::vector<KeptLoss> losses;
@@ -390,6 +391,8 @@ Result<std::vector<KeptLoss>> read_kept(const Path& data, const KeptVisitor& vis
     }
   }
   const auto held = read_input_log(data, &losses);
+  if (before && before != spool_bytes_beside_log(data))
+    return fail("a server is starting on {}, and stores input that had waited. Try again", data.string());
   if (!held) return fail("{}", held.error());
   if (!held->empty() && touches({Held::Edge::of(held->front()), Held::Edge::of(held->back())}, scope))
     visit(input_log_in(data), *held, false);

@@ -199,10 +199,14 @@ Result<> read_parts(const Path& data, const StoredLabel& label, const PartVisito
   return visit(continuation.add({}, {}, true));
 }
 
-// Nothing while the log's server runs.
+// Not while its server runs.
+bool is_left(const Path& folder) {
+  return is_there(folder / "take") && (locked(folder, LOCK_SH) || errno != EWOULDBLOCK);
+}
+
 Result<> visit_parts(const Path& data, const PartVisitor& visit) {
   const Path folder = input_log_in(data);
-  if (!is_there(folder / "take") || (!locked(folder, LOCK_SH) && errno == EWOULDBLOCK)) return {};
+  if (!is_left(folder)) return {};
   return read_label(folder).and_then(
       [&](const StoredLabel& label) { return read_parts(data, label, visit); });
 }
@@ -339,6 +343,13 @@ Result<std::vector<Segment>> read_input_log(const Path& data, std::vector<KeptLo
   if (!read) return fail("{}", read.error());
   if (losses != nullptr) std::ranges::move(all.losses, std::back_inserter(*losses));
   return std::move(all.cuts);
+}
+
+std::optional<std::size_t> spool_bytes_beside_log(const Path& data) {
+  if (!is_left(input_log_in(data))) return std::nullopt;
+  std::size_t bytes = 0;
+  for (const Path& file : list_kept(data).value_or(std::vector<Path>{})) bytes += size_of(file);
+  return bytes;
 }
 
 std::size_t input_log_bytes(const Path& data) {

@@ -45,6 +45,8 @@ void unlabel_input_log(const Path& data);
 // What a crash or a stop has left only there, as cuts of the spool. None while its server runs.
 // The losses that are marked among them are added to `losses`.
 Result<std::vector<Segment>> read_input_log(const Path& data, std::vector<KeptLoss>* losses = nullptr);
+// While there is such a log: the size of the spool, which changes as soon as a start begins to move it there.
+[[nodiscard]] std::optional<std::size_t> spool_bytes_beside_log(const Path& data);
 [[nodiscard]] std::size_t input_log_bytes(const Path& data);
 // At a start: moves that into the spool. A log that cannot be read or moved stays, and that is a failure.
 Result<> adopt_input_log(const Path& data, const Retention& retention = {});
