@@ -1,6 +1,6 @@
 // Video that came with a replaced stream key fails its own event's export, however late its server hears of that.
 import assert from "node:assert/strict";
-import { readdirSync, rmSync, statSync, symlinkSync } from "node:fs";
+import { mkdirSync, readdirSync, rmSync, symlinkSync, watch } from "node:fs";
 import { join } from "node:path";
 import { describe } from "node:test";
 
@@ -73,14 +73,18 @@ describe("An encoder that a server admitted without etcd", { concurrency: true }
 
   story("is named by a partner that copies its input before etcd is back", async (day, show) => {
     await playUnheard(day, () => setKey(day, "the-next-crews-key"));
+    // The kernel tells of new files in their order. Their times of birth can be equal.
+    const made = [];
+    mkdirSync(join(show.folder, "data0/input"), { recursive: true });
+    watch(join(show.folder, "data0"), (_, name) => name.endsWith(".oldkey") && made.push("doubt")).unref();
+    watch(join(show.folder, "data0/input"), () => made.push("input")).unref();
     await day.start(0);
     await until("the partner's export has it, and says so", async () => {
       rmSync(join(show.folder, "copied.ts"), { force: true });
       const program = show.mixcast("archive", "export", "--data", "data0", "--out", "copied.ts");
       return (await program.exited) === 1 && /may have used a replaced stream key/.test(program.err);
     });
-    const firstOf = (folder, isIt) => Math.min(...readdirSync(join(show.folder, folder)).filter(isIt).map((name) => statSync(join(show.folder, folder, name)).birthtimeMs));
-    assert.ok(firstOf("data0", (name) => name.endsWith(".oldkey")) < firstOf("data0/input", () => true), "the input came before the doubt");
+    assert.equal(made[0], "doubt", "the input came before the doubt");
     signalEtcd(day, "SIGCONT");
     await expectNamed(day, show);
   });
