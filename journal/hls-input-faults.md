@@ -32,6 +32,6 @@ For encoders it would be wrong: a track that one of them lacks would match the w
 | With `--carry`, End stayed 202 after any failover | Each server spreads a segment over other pictures, so no seam can be proved. | A carried ladder has its own label, and its seams are not judged. Missing published segments still are. |
 | Lower variants were encoded anew at each failover | Any label in the tables was taken for `--transcode`. | A packager's ladder has a label of its own. |
 
-**Next.** A restarted server begins with the packager's next segment, though the playlist may still list those that it missed. Resuming needs each track's last timestamp from the archive.
+[The ledger](hls-ledger.md) has since replaced the rules for restarts and unseen numbers.
 
 **Tests.** `product.hls_late_track`, `product.hls_faults`, `HlsInterleaver.*`.

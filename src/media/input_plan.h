@@ -11,6 +11,11 @@ namespace mixcast {
 // The source waits at most so long for its transcoded rungs.
 inline constexpr Duration kLongestTranscoding = 1s;
 
+// In the data folder, beside the log's: how far the event's HLS input has been recorded. Under the second
+// name a start does not go on from it, and only knows repeats by it.
+inline constexpr std::string_view kHlsLedger = "hls-ledger";
+inline constexpr std::string_view kClosedHlsLedger = "hls-ledger.closed";
+
 // A rung that a transcoder makes.
 struct Rendition {
   int height = 0;

@@ -1,6 +1,5 @@
 #include <gmock/gmock.h>
 
-#include "origin/ingest/hls/cursor.h"
 #include "origin/ingest/hls/lineup.h"
 
 namespace mixcast::ingest::hls {
@@ -8,7 +7,6 @@ namespace {
 
 using ::testing::ElementsAre;
 using ::testing::HasSubstr;
-using ::testing::IsEmpty;
 
 TEST(HlsPlaylist, IsReadAsPackagersWriteIt) {
   const auto playlist = parse_playlist(
@@ -54,6 +52,18 @@ TEST(HlsPlaylist, NamesWhatIsWrongWithIt) {
   }
 }
 
+TEST(HlsPlaylist, InMidEventOnlyAnEntryHasAFlaw) {
+  const auto playlist = parse_playlist(
+      "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXTINF:nan,\na.ts\n#EXTINF:72,\nb.ts\n#EXT-X-BYTERANGE:0@4\nc.ts\n"
+      "#EXT-X-KEY:METHOD=AES-128,IV=0xg\nd.ts\ne.ts\n#EXT-X-KEY:METHOD=NONE\nf.ts",
+      Judging::kByEntry);
+  std::vector<std::string> flaws;
+  for (const Entry& entry : playlist.value().entries) flaws.push_back(entry.flaw);
+  EXPECT_THAT(flaws, ElementsAre("", "", HasSubstr("byte range"), HasSubstr("IV"), HasSubstr("IV"), ""));
+  EXPECT_EQ(playlist->entries[0].duration, 2s);
+  EXPECT_EQ(playlist->entries[1].duration, 72s);
+}
+
 std::vector<std::string> tracks_for(const Wishes& wishes) {
   const auto master = parse_master(R"(#EXTM3U
 #EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="aac",LANGUAGE="es",URI="es.m3u8"
@@ -86,66 +96,6 @@ TEST(HlsLineup, HasEachVariantOnceFromTheHighestDown) {
               ElementsAre("720p high.m3u8", "720p-2 hevc.m3u8", "360p low.m3u8", " en.m3u8"));
   EXPECT_THAT(tracks_for({.programs = {3}, .rung_names = {"main"}}),
               ElementsAre("main high.m3u8", " ac3.m3u8"));
-}
-
-class HlsCursor : public ::testing::Test {
- protected:
-  // Shows it a playlist of segments that each letter names, and returns those that it takes.
-  std::string poll(std::int64_t sequence, std::string_view names, Duration later = 200ms) {
-    Playlist playlist{.target = 2s};
-    for (const char name : names)
-      playlist.entries.push_back({sequence++, {.uri = fmt::format("{}?sign={}", name, ++signatures_)}});
-    const Cursor::News news = cursor_.review(now_ += later, playlist);
-    std::string taken = news.has_restarted ? "!" : std::string(news.missed, '_');
-    for (const Entry& entry : news.entries) {
-      taken += entry.media.name();
-      cursor_.pass(entry);
-    }
-    return taken;
-  }
-
-  Cursor cursor_{true};
-  Instant now_;
-  int signatures_ = 0;
-};
-
-TEST_F(HlsCursor, TakesEachSegmentOnceThoughACacheShowsOldCopies) {
-  EXPECT_EQ(poll(10, "abc"), "c");
-  EXPECT_THAT(poll(10, "abc", 1min), IsEmpty());
-  EXPECT_EQ(poll(12, "cde"), "de");
-  EXPECT_THAT(poll(11, "bcd"), IsEmpty());
-  EXPECT_THAT(poll(11, "bcd", 1s), IsEmpty());
-  EXPECT_EQ(poll(13, "def"), "f");
-  EXPECT_EQ(poll(18, "ijk"), "__ijk");
-}
-
-TEST_F(HlsCursor, KnowsARestartWithTheSameNamesOrTheSameNumbers) {
-  EXPECT_EQ(poll(5, "fgh"), "h");
-  EXPECT_EQ(poll(0, "a"), "!a");
-  EXPECT_EQ(poll(0, "abc"), "bc");
-  EXPECT_THAT(poll(0, "a"), IsEmpty());
-  EXPECT_EQ(poll(0, "ab", 2100ms), "!ab");
-  EXPECT_EQ(poll(0, "xy"), "!xy");
-}
-
-TEST_F(HlsCursor, GoesByNamesWhereEveryPlaylistIsNumberedFromZero) {
-  EXPECT_EQ(poll(0, "abc"), "abc");
-  EXPECT_EQ(poll(0, "bcd"), "d");
-  EXPECT_THAT(poll(0, "abc"), IsEmpty());
-  EXPECT_EQ(poll(0, "def"), "ef");
-}
-
-TEST_F(HlsCursor, BeginsWhereATrackDoesWhosePlaylistIsWrittenLater) {
-  cursor_ = Cursor{false, 4};
-  EXPECT_EQ(poll(3, "abc"), "c");
-  cursor_ = Cursor{false, 4};
-  EXPECT_THAT(poll(700, "abc"), IsEmpty()) << "That track has other numbers.";
-}
-
-TEST_F(HlsCursor, CanBeginWithTheNextSegment) {
-  cursor_ = Cursor{false};
-  EXPECT_THAT(poll(3, "abc"), IsEmpty());
-  EXPECT_EQ(poll(4, "bcd"), "d");
 }
 
 }  // namespace

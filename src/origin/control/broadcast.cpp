@@ -19,6 +19,8 @@ namespace {
 
 // Of etcd. A partner may then have begun the next event without our knowing.
 constexpr Duration kUnheard = 4s;
+// After a longer time off the air, what a packager has listed meanwhile is no part of the show.
+constexpr Duration kLongestResumed = 15min;
 const Verdict kEnded{"ended", "Ended", {}, "the event has ended"};
 constexpr const char* kNotEnded =
     "the event is NOT ended: viewers wait for this command to run again. To end it, use the control room";
@@ -378,6 +380,9 @@ Result<> run_event(Station& station, LostEdges& lost_edges, const std::vector<Ad
                               station.controls().store->now()->page);
   if (!page) return fail("the watch page: {}", page.error());
   if (page->link().starts_with("http:")) warn(kPlainPageWarning);
+  // A partner has taken what the playlist listed meanwhile, and may have ended the event.
+  if (std::error_code none; site.on_air_at < host_now() - kLongestResumed || !site.partners.empty())
+    std::filesystem::rename(options.origin.data / kHlsLedger, options.origin.data / kClosedHlsLedger, none);
   Intake intake{options.sources,          options.plan,       options.origin.data,
                 options.origin.retention, station.controls(), identity.stream_id};
   if (intake.trouble() && !station.has_started()) return fail("{}", *intake.trouble());

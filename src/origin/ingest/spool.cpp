@@ -103,6 +103,12 @@ void Spool::hurry() {
   changed_.notify_all();
 }
 
+void Spool::hurry(Duration by) {
+  const std::lock_guard lock{mutex_};
+  for (Piece& each : waiting_) each.due = std::max(each.due, kLongAgo + by) - by;
+  changed_.notify_all();
+}
+
 void Spool::mark(const ConnectionMark& mark, bool ends_stream) {
   hurry();
   add({kLongAgo, packet_of(mark), ends_stream});

@@ -34,6 +34,11 @@ class Spool {
   void write(Bytes packets, Instant due = kLongAgo);
   // All that has been written is due at once.
   void hurry();
+  // It is due that much sooner.
+  void hurry(Duration by);
+  // See RollingLog. Without a log there is nothing to wait for.
+  [[nodiscard]] std::uint64_t log_place(bool hastens) { return log_ ? log_->place(hastens) : 0; }
+  [[nodiscard]] bool has_logged(std::uint64_t place) const { return !log_ || log_->has_saved(place); }
   // The only way to say that input is lost. It logs "lost " and `what`, and marks the place, so that the End
   // and the export fail. Any thread may call it.
   void lose(std::string_view what);

@@ -112,6 +112,9 @@ class Stage {
   // Something that is known to have been sent, or offered, cannot be passed on. See Spool::lose().
   void lose(std::string_view what) { spool_.lose(what); }
   void hurry() { spool_.hurry(); }
+  void hurry(Duration by) { spool_.hurry(by); }
+  [[nodiscard]] std::uint64_t log_place(bool hastens) { return spool_.log_place(hastens); }
+  [[nodiscard]] bool has_logged(std::uint64_t place) const { return spool_.has_logged(place); }
   // Like Turn::expect_more(), but it lasts from one such sender to the next.
   void expect_datagrams(bool wait) { spool_.expect_more(Spool::Place::kDatagrams, wait); }
   // Logs the streams of those that would follow the publisher. So a

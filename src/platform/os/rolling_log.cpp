@@ -73,6 +73,13 @@ void RollingLog::set_tail(Bytes tail) {
   tail_ = std::move(tail);
 }
 
+std::uint64_t RollingLog::place(bool hastens) {
+  const std::lock_guard lock{mutex_};
+  is_hastened_ = is_hastened_ || hastens;
+  stopped_.notify_all();
+  return added_;
+}
+
 void RollingLog::run(const std::stop_token& stop) {
   std::unique_lock lock{mutex_};
   std::uint64_t logged = added_ - unwritten_.size();
@@ -89,7 +96,8 @@ void RollingLog::run(const std::stop_token& stop) {
   Instant began = host_now();
   for (bool is_last = false; !is_last;) {
     lock.lock();
-    stopped_.wait_for(lock, stop, began + kPeriod - host_now(), [] { return false; });
+    stopped_.wait_for(lock, stop, began + kPeriod - host_now(),
+                      [&] { return std::exchange(is_hastened_, false); });
     is_last = stop.stop_requested();
     began = host_now();
     const Bytes bytes = std::exchange(unwritten_, {});
@@ -105,6 +113,7 @@ void RollingLog::run(const std::stop_token& stop) {
     const Result<> outcome = store(bytes, tail, end, taken < end);
     if (outcome) logged = end;
     note_stored(end, outcome.has_value(), end - taken);
+    saved_ = std::max(taken, logged);
     if (!outcome && on_failure_) std::exchange(on_failure_, nullptr)(outcome.error());
     if (!untaken) continue;
     note_shortfall(std::max(taken, logged) < due);

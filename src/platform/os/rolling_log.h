@@ -33,6 +33,10 @@ class RollingLog {
   Result<Bytes> fetch(std::uint64_t offset, std::size_t size);
   // What the stream would go on with, if nothing else came. It stands until the next call, or the next bytes.
   void set_tail(Bytes tail);
+  // How far the stream has come. If it `hastens`, that is written at once.
+  [[nodiscard]] std::uint64_t place(bool hastens);
+  // Whether the disk or the reader has all before that.
+  [[nodiscard]] bool has_saved(std::uint64_t place) const { return saved_ >= place; }
 
  private:
   struct File {
@@ -58,7 +62,7 @@ class RollingLog {
   const Path folder_;
   const Untaken untaken_;
   std::function<void(const std::string&)> on_failure_;
-  std::mutex mutex_;  // For the next eight.
+  std::mutex mutex_;  // For the next nine.
   std::condition_variable_any stopped_;
   std::condition_variable stored_;
   std::uint64_t stored_to_;                   // All before that is written, or given up.
@@ -67,10 +71,12 @@ class RollingLog {
   Bytes unwritten_;
   std::uint64_t added_;
   Bytes tail_;  // Unwritten.
+  bool is_hastened_ = false;
 
   std::uint64_t fetched_from_ = 0;
   Bytes fetched_;  // A whole file.
 
+  std::atomic<std::uint64_t> saved_ = 0;
   std::deque<File> files_;
   std::uint64_t pending_from_ = 0;
   long next_number_ = 0;

@@ -1,11 +1,6 @@
 #include "origin/ingest/hls/input.h"
 
-#include <unistd.h>
-
-#include "origin/ingest/hls/follower.h"
-#include "origin/ingest/hls/interleaver.h"
-#include "origin/ingest/hls/wrapper.h"
-#include "platform/os/backlog.h"
+#include "origin/ingest/hls/publisher.h"
 
 namespace mixcast::ingest {
 namespace {
@@ -13,71 +8,68 @@ namespace {
 using namespace hls;
 
 constexpr Duration kRetryPeriod = 500ms;
-constexpr Duration kLongestSleep = 50ms;
+
+struct Sighting {
+  Lineup lineup;
+  bool is_under_way = false;
+};
 
 // A refusal of a media playlist shows here too, so that it comes at the start.
-tl::expected<Lineup, Trouble> probe(http::Downloader& downloader, const Site& site) {
-  return fetch_lineup(downloader, site).and_then([&](Lineup lineup) {
+tl::expected<Sighting, Trouble> probe(http::Downloader& downloader, const Site& site, Judging judging) {
+  return fetch_lineup(downloader, site).and_then([&](const Lineup& lineup) {
     std::string ignored;
-    return fetch_playlist(downloader, lineup.tracks.front().uri, site.wishes, ignored)
-        .and_then([&](const Playlist& playlist) -> tl::expected<Lineup, Trouble> {
-          if (!playlist.is_on_demand) return lineup;
-          return tl::unexpected{
-              Trouble{fmt::format("refused {}: it is video on demand (EXT-X-PLAYLIST-TYPE:VOD), and not live",
-                                  http::public_part(site.url)),
-                      true}};
+    return fetch_playlist(downloader, lineup.tracks.front().uri, site.wishes, judging, ignored)
+        .map([&](const Playlist& playlist) {
+          return Sighting{lineup, !playlist.entries.empty()};
         });
   });
 }
 
-Lineup await_lineup(http::Downloader& downloader, const Site& site) {
+Lineup await_lineup(http::Downloader& downloader, const Site& site, Judging judging) {
   for (std::string told;; std::this_thread::sleep_for(kRetryPeriod)) {
-    const auto lineup = probe(downloader, site);
-    if (lineup) return *lineup;
-    if (std::exchange(told, lineup.error().why) != lineup.error().why)
+    const auto found = probe(downloader, site, judging);
+    if (found) return found->lineup;
+    if (std::exchange(told, found.error().why) != found.error().why)
       tell("waiting for the packager: " + told);
   }
 }
 
-std::optional<Download> await_download(Follower& follower, const Muxer& muxer, bool is_publishing) {
-  const Instant until = std::min(is_publishing ? muxer.next_wakeup() : kNever, host_now() + kLongestSleep);
-  if (!muxer.is_full()) return follower.await(until);
-  std::this_thread::sleep_for(until - host_now());
-  return std::nullopt;
-}
+// What earlier runs of this program have left in the data folder.
+struct Legacy {
+  Ledger own;  // This event's.
+  Ledger closed;
+  std::string loss;
 
-// A segment is logged at once, and goes out at its own pace, unless the event ends or the origin stops.
-// Returns whether some has yet to go out.
-bool write_settled(Muxer& muxer, Stage::Turn& turn, Stage& stage, Instant& last_due) {
-  const bool is_last_call = end_is_announced(STDOUT_FILENO) || hurry_is_announced(STDOUT_FILENO);
-  for (const auto& [due, packets] : is_last_call ? muxer.flush(host_now()) : muxer.poll(host_now()))
-    turn.write(packets, last_due = std::max(last_due, due));
-  if (is_last_call && std::exchange(last_due, kLongAgo) != kLongAgo) stage.hurry();
-  const bool holds_some = !muxer.is_empty() || host_now() < last_due;
-  // A transcoder has that sign for itself.
-  if (stage.plan().renditions.empty()) announce_delay(STDOUT_FILENO, holds_some);
-  return holds_some;
-}
-
-// Until the master playlist has other tracks, and all that had come is out.
-void publish(Follower& follower, Muxer& muxer, const std::string& who, Stage& stage) {
-  std::unique_ptr<Stage::Turn> turn;
-  Instant given_up_at = kLongAgo;
-  Instant last_due = kLongAgo;
-  for (bool holds_some = false; holds_some || !follower.is_outdated();) {
-    auto download = await_download(follower, muxer, turn != nullptr);
-    if (download) {
-      given_up_at = host_now() + 3 * download->target + kYieldAfterSilence;
-      download->is_spare = standby_is_announced(STDOUT_FILENO);
-      const std::string name = download->name;
-      if (auto added = muxer.add(host_now(), std::move(*download)); !added)
-        stage.lose(fmt::format("the segment {}: {}", name, added.error()));
-      if (!turn) turn = stage.claim(who, [] {});
-    }
-    holds_some = turn && write_settled(muxer, *turn, stage, last_due);
-    if (!turn || holds_some) continue;
-    if (follower.has_ended() || host_now() > given_up_at) turn.reset();
+  Legacy(const Path& data, const Site& site) : own{.site = digest_of(http::public_part(site.url))} {
+    if (data.empty()) return;
+    const auto stored = LedgerFile::read(data / kHlsLedger);
+    if (!stored) loss = "the place in the playlist: " + stored.error();
+    if (stored && *stored && (*stored)->is_ahead) loss = "the segment that was being logged at the crash";
+    if (stored && *stored && (*stored)->site == own.site) own = **stored;
+    closed = LedgerFile::read(data / kClosedHlsLedger).value_or(std::nullopt).value_or(Ledger{});
   }
+
+  [[nodiscard]] Judging judging() const { return own.pages.empty() ? Judging::kWhole : Judging::kByEntry; }
+};
+
+// A track that is new in mid-event begins where the others had got to.
+std::vector<TrackFollower::Start> starts_for(const Lineup& lineup, const Legacy& legacy, Instant since,
+                                             bool is_under_way) {
+  std::optional<Instant> reached;
+  for (const Ledger::Page& page : legacy.own.pages) {
+    if (page.account) reached = std::max(page.account->came_at, reached.value_or(kLongAgo));
+  }
+  const Ledger own = legacy.own.turned_to(lineup);
+  const Ledger closed = legacy.closed.turned_to(lineup);
+  std::vector<TrackFollower::Start> starts;
+  for (std::size_t track = 0; track < lineup.tracks.size(); ++track) {
+    const std::optional<Account>& account = own.pages[track].account;
+    starts.push_back({.account = account ? account : closed.pages[track].account,
+                      .resumes = account.has_value(),
+                      .since = reached.value_or(since),
+                      .is_under_way = is_under_way && !reached});
+  }
+  return starts;
 }
 
 }  // namespace
@@ -85,20 +77,20 @@ void publish(Follower& follower, Muxer& muxer, const std::string& who, Stage& st
 Result<> follow_hls(const std::string& url, bool is_carried, Stage& stage) {
   const InputPlan& plan = stage.plan();
   const Site site{url, {is_carried, !plan.renditions.empty(), plan.programs, plan.rung_names}};
+  const Instant since = host_now();
+  const Path data = Path{plan.log_folder}.parent_path();
+  Legacy legacy{data, site};
   http::Downloader downloader{site.session, {}};
-  const auto first = probe(downloader, site);
-  if (!first && first.error().is_refusal) return fail("{}", first.error().why);
+  const auto first = probe(downloader, site, legacy.judging());
+  if (!first && first.error().is_refusal && legacy.own.pages.empty()) return fail("{}", first.error().why);
   tell("ready: following the playlist");
-  for (bool is_under_way = first.has_value();; is_under_way = false) {
-    const Lineup lineup = is_under_way ? *first : await_lineup(downloader, site);
-    // How long ago the newest segment came is not known, and an input would keep that as delay for good.
-    Follower follower{site, lineup, is_carried || !is_under_way, std::bind_front(&Stage::lose, &stage)};
-    std::unique_ptr<Muxer> muxer;
-    if (is_carried)
-      muxer = std::make_unique<Wrapper>(host_now(), wall_clock(), lineup);
-    else
-      muxer = std::make_unique<Interleaver>(lineup);
-    publish(follower, *muxer, http::public_part(url), stage);
+  if (!legacy.loss.empty()) stage.lose(legacy.loss);
+  const auto file = data.empty() ? nullptr : std::make_unique<LedgerFile>(data / kHlsLedger);
+  for (bool is_under_way = first && first->is_under_way;; is_under_way = false) {
+    const Lineup lineup = is_under_way ? first->lineup : await_lineup(downloader, site, legacy.judging());
+    Follower follower{site, lineup, starts_for(lineup, legacy, since, is_under_way),
+                      std::bind_front(&Stage::lose, &stage)};
+    legacy.own = Publisher{stage, site, lineup, legacy.own.turned_to(lineup), file.get()}.run(follower);
     tell("the master playlist has changed");
   }
 }

@@ -18,6 +18,8 @@ class Interleaver final : public Muxer {
   [[nodiscard]] std::vector<Paced> poll(Instant now) override;
   [[nodiscard]] std::vector<Paced> flush(Instant now) override;
   [[nodiscard]] Duration advance() const override { return timetable_.advance(); }
+  [[nodiscard]] std::size_t held(std::size_t track) const override { return held_[track].size(); }
+  [[nodiscard]] std::vector<Begun> begun(std::size_t track) const override;
   [[nodiscard]] Instant next_wakeup() const override;
   [[nodiscard]] bool is_empty() const override { return frames_.empty(); }
   [[nodiscard]] bool is_full() const override;
@@ -31,6 +33,14 @@ class Interleaver final : public Muxer {
 
     auto operator<=>(const Turn&) const = default;
   };
+  struct Held {
+    Begun out;
+    std::size_t waiting = 0;  // Frames.
+  };
+  struct Waiting {
+    Frame frame;
+    Held* segment = nullptr;
+  };
   struct Latest {
     Instant due;
     int part = 0;
@@ -39,6 +49,8 @@ class Interleaver final : public Muxer {
   [[nodiscard]] Duration longest_silence() const { return target_ + Timetable::kReserve; }
   // No frame after a jump of the timestamps may be due before this, so that none overtakes one from before.
   [[nodiscard]] Instant beginning_of(const Timetable::Anchor& anchor);
+  void enqueue(std::vector<Frame> frames, const Timetable::Anchor& anchor, Duration duration, Held& segment);
+  void let_go(std::size_t track);
   void describe(const ElementaryStream& stream);
   void write(Bytes& out, const Frame& frame);
 
@@ -46,7 +58,8 @@ class Interleaver final : public Muxer {
   Programs programs_;
   Timetable timetable_;
   std::vector<SegmentReader> readers_;  // By track.
-  std::multimap<Turn, Frame> frames_;
+  std::multimap<Turn, Waiting> frames_;
+  std::vector<std::deque<Held>> held_;    // By track.
   std::map<int, SoundChoice> sounds_;     // By PID.
   std::map<std::size_t, Instant> heard_;  // When each track last had a segment.
   Instant flows_since_ = kLongAgo;        // When the packager began, or ended a stall.

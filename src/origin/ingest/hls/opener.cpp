@@ -6,6 +6,7 @@
 #include "base/crypto/base64.h"
 #include "media/ts_packet.h"
 #include "origin/ingest/ffmpeg_command.h"
+#include "origin/ingest/hls/account.h"
 #include "origin/ingest/hls/download.h"
 #include "origin/ingest/hls/mp4_segment.h"
 
@@ -107,8 +108,12 @@ Result<Opener::Opened> Opener::open(const Entry& entry, const Fetch& fetch) {
   }
   auto opened = fetch_clear(entry.media, entry.sequence, fetch).and_then([&](Bytes bytes) -> Result<Opened> {
     if (bytes.empty()) return fail("it is empty");
+    const std::uint64_t content = digest_of(bytes);
     if (entry.init) bytes.insert(bytes.begin(), init_->bytes.begin(), init_->bytes.end());
-    return unpack(std::move(bytes), entry.init.has_value());
+    return unpack(std::move(bytes), entry.init.has_value()).map([&](Opened each) {
+      each.content = content;
+      return each;
+    });
   });
   if (!opened) forget();  // An old key now and then passes the check of the padding.
   return opened;

@@ -17,7 +17,8 @@ class Opener {
 
   struct Opened {
     Bytes packets;
-    std::string lacking;  // What repacking has left out of it, in words. As a rule that is empty.
+    std::string lacking;        // What repacking has left out of it, in words. As a rule that is empty.
+    std::uint64_t content = 0;  // See Download.
   };
 
   Result<Opened> open(const Entry& entry, const Fetch& fetch);

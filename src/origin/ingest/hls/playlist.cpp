@@ -9,6 +9,7 @@ namespace mixcast::ingest::hls {
 namespace {
 
 constexpr double kLongestSegmentS = 60;
+constexpr double kLongestOutageS = 86'400;                      // A packager lists one as part of a segment.
 constexpr std::int64_t kLargestNumber = std::int64_t{1} << 60;  // So that no sum overflows.
 
 // A URI has no tag.
@@ -68,24 +69,27 @@ std::optional<Number> number_in(std::string_view text, Number most) {
   return is_read && number >= 0 && number <= most ? std::optional{number} : std::nullopt;
 }
 
-std::optional<Duration> seconds_in(std::string_view text) {
-  const auto seconds = number_in(text, kLongestSegmentS);
-  return seconds ? std::optional{from_ms(*seconds * 1000)} : std::nullopt;
-}
-
 // Reads the lines of a media playlist in turn.
 class PlaylistReader {
  public:
+  explicit PlaylistReader(Judging judging) : judging_(judging) {}
+
   Result<> read(const Line& line);
   Playlist playlist;
 
  private:
   Result<> add_entry(std::string_view uri);
+  Result<> read_duration(const Line& line);
+  // By entry, a failure becomes the flaw of the entries that it bears on.
+  Result<> note(Result<> outcome, std::string& flaw) const;
   Result<> read_key(Attributes attributes);
   Result<> read_init(Attributes attributes);
   static Result<http::ByteRange> range_in(std::string_view text, std::size_t usual_offset);
 
+  Judging judging_;
   Entry next_;
+  std::string key_flaw_;
+  std::string init_flaw_;
   bool has_duration_ = false;
   bool key_is_fresh_ = false;  // No segment has followed it.
   std::size_t range_end_ = 0;
@@ -94,21 +98,17 @@ class PlaylistReader {
 Result<> PlaylistReader::read(const Line& line) {
   const auto [tag, value] = line;
   if (tag.empty()) return add_entry(value);
-  if (tag == "#EXT-X-KEY") return read_key(attributes_of(value));
-  if (tag == "#EXT-X-MAP") return read_init(attributes_of(value));
+  if (tag == "#EXT-X-KEY") return note(read_key(attributes_of(value)), key_flaw_);
+  if (tag == "#EXT-X-MAP") return note(read_init(attributes_of(value)), init_flaw_);
   if (tag == "#EXT-X-BYTERANGE")
-    return range_in(value, range_end_).map([&](http::ByteRange range) { next_.media.range = range; });
+    return note(range_in(value, range_end_).map([&](http::ByteRange range) { next_.media.range = range; }),
+                next_.flaw);
   if (tag == "#EXT-X-STREAM-INF") return fail("it is a master playlist, where a media playlist belongs");
   if (tag == "#EXT-X-I-FRAMES-ONLY")
     return fail("a playlist of keyframes (EXT-X-I-FRAMES-ONLY) is not supported");
   if (tag == "#EXT-X-SKIP")
     return fail("delta updates (EXT-X-SKIP) are not supported. Take _HLS_skip out of the URL");
-  if (tag == "#EXTINF" || tag == "#EXT-X-TARGETDURATION") {
-    const auto duration = seconds_in(value);
-    if (!duration) return fail("{} is not a number of seconds up to {}", tag, kLongestSegmentS);
-    if (tag == "#EXTINF") std::tie(next_.duration, has_duration_) = std::pair{*duration, true};
-    playlist.target = std::max(playlist.target, *duration);
-  }
+  if (tag == "#EXTINF" || tag == "#EXT-X-TARGETDURATION") return read_duration(line);
   if (tag == "#EXT-X-MEDIA-SEQUENCE") {
     const auto sequence = number_in(value, kLargestNumber);
     if (!sequence || !playlist.entries.empty())
@@ -122,8 +122,30 @@ Result<> PlaylistReader::read(const Line& line) {
   return {};
 }
 
+Result<> PlaylistReader::read_duration(const Line& line) {
+  const bool is_strict = judging_ == Judging::kWhole;
+  const auto seconds = number_in(line.value, is_strict ? kLongestSegmentS : kLongestOutageS);
+  if (!seconds)
+    return is_strict ? fail("{} is not a number of seconds up to {}", line.tag, kLongestSegmentS)
+                     : Result<>{};
+  if (line.tag == "#EXTINF")
+    std::tie(next_.duration, has_duration_) = std::pair{from_ms(*seconds * 1000), true};
+  playlist.target = std::max(playlist.target, from_ms(std::min(*seconds, kLongestSegmentS) * 1000));
+  return {};
+}
+
+Result<> PlaylistReader::note(Result<> outcome, std::string& flaw) const {
+  if (judging_ == Judging::kWhole) return outcome;
+  flaw = outcome ? "" : outcome.error();
+  return {};
+}
+
 Result<> PlaylistReader::add_entry(std::string_view uri) {
-  if (!std::exchange(has_duration_, false)) return fail("a segment lacks its #EXTINF");
+  if (!std::exchange(has_duration_, false)) {
+    if (judging_ == Judging::kWhole) return fail("a segment lacks its #EXTINF");
+    next_.duration = playlist.target;
+  }
+  if (next_.flaw.empty()) next_.flaw = key_flaw_.empty() ? init_flaw_ : key_flaw_;
   next_.media.uri = uri;
   if (next_.media.range) range_end_ = next_.media.range->offset + next_.media.range->size;
   playlist.entries.push_back(next_);
@@ -196,9 +218,9 @@ Result<Master> parse_master(std::string_view text) {
   });
 }
 
-Result<Playlist> parse_playlist(std::string_view text) {
-  return lines_of(text).and_then([](const std::vector<Line>& lines) -> Result<Playlist> {
-    PlaylistReader reader;
+Result<Playlist> parse_playlist(std::string_view text, Judging judging) {
+  return lines_of(text).and_then([judging](const std::vector<Line>& lines) -> Result<Playlist> {
+    PlaylistReader reader{judging};
     for (const Line& line : lines) {
       if (const auto read = reader.read(line); !read) return tl::unexpected{read.error()};
     }

@@ -54,6 +54,7 @@ struct Entry {
   Duration duration{};
   bool is_discontinuous = false;
   bool is_gap = false;  // The packager says that it has no such file.
+  std::string flaw;     // Why it cannot be used, if so.
 };
 
 struct Playlist {
@@ -63,7 +64,10 @@ struct Playlist {
   bool is_on_demand = false;
 };
 
+// At the start a playlist with any flaw is refused. In mid-event that would lose its other entries.
+enum class Judging : std::uint8_t { kWhole, kByEntry };
+
 Result<Master> parse_master(std::string_view text);
-Result<Playlist> parse_playlist(std::string_view text);
+Result<Playlist> parse_playlist(std::string_view text, Judging judging = Judging::kWhole);
 
 }  // namespace mixcast::ingest::hls

@@ -21,6 +21,7 @@ class Wrapper final : public Muxer {
   Result<> add(Instant now, Download download) override;
   [[nodiscard]] std::vector<Paced> poll(Instant now) override;
   [[nodiscard]] std::vector<Paced> flush(Instant now) override;
+  [[nodiscard]] std::size_t held(std::size_t track) const override { return queues_[track].waiting.size(); }
   [[nodiscard]] Instant next_wakeup() const override { return zero_ + (frame_ + 1) * kFramePeriod; }
   [[nodiscard]] bool is_empty() const override { return !had_cargo_ && !has_cargo(); }
   [[nodiscard]] bool is_full() const override;
