@@ -20,6 +20,9 @@ Leaving whenever the mesh falters was not tried. One parent's hiccup would send 
 Shaka, on a line of 600 kbit/s, kept the higher variant and used 90% of the line. The viewer joined, left again, and the picture still stood, since the viewer's code went on downloading.
 So leaving now ends that download, and a line that is two thirds full is not joined at all. That also keeps out fans whose CDN is only far away. To admit only lines with room for both streams would have kept out many more.
 
+On that line with the lower variant, the viewer then failed to join within 60 s in 2 of 8 runs. Its code takes about 12 s there, so it made way each time and began the download anew.
+The code now comes in parts first, between the player's fetches, as on the watch page. In six runs the mesh then served alone after 32 to 44 s, without a stall, and the climb below took 25 to 27 s.
+
 ## How the player learns of a wider line
 
 The line rises from 600 kbit/s to 20 Mbit/s.

@@ -26,6 +26,11 @@ export class ViewerCode {
   #nextPartAt = 0;
   #measuredAt = 0;
 
+  /** Whether load() would begin no download. */
+  get hasAll() {
+    return Boolean(this.#code) || ALL_PARTS.every((name) => this.#parts[name]);
+  }
+
   /** As fast as the line allows. */
   load() {
     if (this.#code) return this.#code;

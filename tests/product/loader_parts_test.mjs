@@ -308,6 +308,16 @@ test("the mesh is joined only once the player has its buffer and the line has ro
   assert.deepEqual([await toldAfter(1000), await toldAfter(2000), await toldAfter(200)], [600, 1000, 200]);
 });
 
+test("on a narrow line, the viewer's code may come only between the player's fetches", async () => {
+  const player = new Player();
+  const lines = [];
+  for (const ms of [1, 20, 20]) {
+    await player.take("/live/1.ts", "one", { meanwhile: () => ((player.now += ms), lines.push(player.source.line)) });
+    lines.push(player.source.line);
+  }
+  assert.deepEqual(lines, ["free", "free", "free", "idle", "busy", "idle"]);
+});
+
 test("below the highest quality, the line is measured every 20 s until it is ample", async () => {
   const secondsAtCdn = async (track) => {
     const player = Object.assign(new Player(), { cdnMs: 1000 });

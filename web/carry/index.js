@@ -2,7 +2,7 @@
 // would, and passes what it has verified to that site. So the viewer is always of the mesh's version.
 
 import { followEvent } from "../event.js";
-import { parseLink } from "../peer.js";
+import { canRun, parseLink } from "../peer.js";
 import { Reception } from "../reception.js";
 import { Sharing } from "../sharing.js";
 import { viewerCode } from "../viewer_code.js";
@@ -59,7 +59,10 @@ async function follow(supply) {
 function steer() {
   if (!reception) return;
   const now = performance.now();
-  const isOn = wishes.isWanted && reception.isInShare && news.carried !== false;
+  const mayJoin = wishes.isWanted && reception.isInShare && news.carried !== false;
+  const lacksCode = mayJoin && !reception.supply && (wishes.line ?? "free") !== "free" && canRun() && !viewerCode.hasAll;
+  if (lacksCode) viewerCode.trickle(wishes.line === "idle");
+  const isOn = mayJoin && !lacksCode;
   if (status.state === "ended") [status, opensAt] = [{ state: "joining" }, now + LAST_VIDEO_MS];
   if (!isOn || now < opensAt || (news.on_air && now - cargoAt > LONGEST_DROUGHT_MS)) reception.leave();
   if (isOn && now >= opensAt && !reception.supply) follow(reception.open());

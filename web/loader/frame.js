@@ -3,6 +3,7 @@
 /**
  * @typedef {object} Wishes What the frame is told.
  * @property {boolean} isWanted Whether it is to take the video.
+ * @property {"free" | "idle" | "busy"} [line] Unless it is free, the viewer's code comes in parts, while it is idle.
  * @property {boolean} shares Whether it may upload.
  * @property {number | null} rung
  * @property {"joining" | "live" | "buffering" | "paused"} playback For the organizer's reports.

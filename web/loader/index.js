@@ -68,6 +68,6 @@ export class Mixcast {
     const plays = !paused && readyState >= HAVE_FUTURE_DATA;
     this.#hasPlayed ||= plays;
     const playback = paused ? "paused" : plays ? "live" : this.#hasPlayed ? "buffering" : "joining";
-    this.#frame.steer({ isWanted: this.#source.review(paused), shares: this.sharing, rung: this.#source.wantedRung, playback });
+    this.#frame.steer({ isWanted: this.#source.review(paused), line: this.#source.line, shares: this.sharing, rung: this.#source.wantedRung, playback });
   }
 }

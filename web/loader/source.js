@@ -17,6 +17,7 @@ const LOOK_MS = 50;
 const LEAST_EFFORT = 0.3; // A short range still takes a round trip.
 const SPARE_SEGMENTS = 2; // For a mesh that falters. The line may have narrowed, and then old times of the CDN say nothing.
 const LEAST_OVERDUE_MS = 400;
+const VIEWER_CODE = { bytes: 550_000, longestMs: 4000 }; // A download that takes longer would empty the buffer.
 const RANGE_REST_MS = { least: 10_000, most: 600_000 }; // After a range request has failed. It doubles.
 
 export class Source {
@@ -51,6 +52,12 @@ export class Source {
 
   get wantedRung() {
     return this.#shelf.wantedRung;
+  }
+
+  /** As the frame's wishes have it. */
+  get line() {
+    if (this.#line.msFor(VIEWER_CODE.bytes) <= VIEWER_CODE.longestMs) return "free";
+    return this.#fetches.size === 0 ? "idle" : "busy";
   }
 
   /** @param {number} bytes A player chooses its quality by how fast segments come. A wait for the mesh says nothing of that, so it is told this. */
