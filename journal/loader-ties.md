@@ -23,7 +23,7 @@ A second test of players then tried other layouts, and the first rule failed sev
 | Layout | Fault | Rule |
 | --- | --- | --- |
 | English beside the master, and Spanish in `es/` | Wrong bytes: `es/` passed for the end of a CDN's prefix | No place if such a playlist exists, and no prefix within another |
-| `7.ts` and `7.ts?lang=es` | Wrong bytes | Audio's query may have no name that the video's lacks |
+| `7.ts` and `7.ts?lang=es` | Wrong bytes | Audio's query may keep no pair that the video's lacks. Comparing only names missed a video with `lang=en` |
 | An accent in a folder | No savings: curl escapes it, and players may not | Both hash it without escapes |
 | One variant beside the master | No savings: it claimed every folder | The longest folders count |
 | A ring of ten names | Half the savings: an old fetch contradicted the new notice of its name | A fetch waits for its notice only for two more requests |
@@ -46,4 +46,4 @@ The servers sent 1,694 to 1,708 kbit/s a viewer, against 1,689 to 1,784. Those r
 The server knows nothing of a stream outside its master playlist. If a player is given the link of another stream, whose paths end alike and which has two equal segments under the same names, the two are tied.
 That takes a shared slate with equal timestamps. The guide therefore asks for the same master playlist.
 
-Two languages with the same sound are also tied if only their segments' hosts differ, or a value in the query that the video's segments have too. So are two variants with equal segments, of which one is not carried and only its segments' addresses have a further folder or query. Reading the playlists that are not carried would settle that.
+Two languages with the same sound are also tied if only their segments' hosts differ. So are two variants with equal segments, of which one is not carried and only its segments' addresses have a further folder or query. Reading the playlists that are not carried would settle that.

@@ -124,6 +124,7 @@ test("another language is the CDN's, however long it has had the same sound", as
 for (const spanish of ["es/N.ts", "N.ts?lang=es"]) {
   test(`so is one at ${spanish}, where the default language is at N.ts`, async () => {
     const player = await Player.proven("video/");
+    await player.take("/live/video/c.ts?lang=en", "video");
     for (const [index, [ours, theirs]] of [["a", "a"], ["b", "b"], ["c", "c"], ["hello", "hola"]].entries()) {
       player.carry(`${index}.ts`, ours, [0, SIZE], { track: 1, rung: null });
       await player.take(`/live/${spanish.replace("N", index)}`, theirs, { type: "audio" });

@@ -7,7 +7,7 @@
  * @property {string} name Its last step, and any byte range.
  * @property {string} folder All before that, and the playlist.
  * @property {Map<string, string>} prefixes Each way to cut the folder in two: the first part, by the digest of the second.
- * @property {string[]} keys Of its query.
+ * @property {string[]} pairs Of its query, each "name=value".
  * @typedef {Ask & Address} Request
  */
 
@@ -22,10 +22,10 @@ const bytesOf = (path) => Uint8Array.from(path.split(/(%[\da-f]{2})/i).flatMap((
 /** @type {(ask: Ask) => Promise<Request>} */
 export async function requestFor(ask) {
   const [path, ...query] = ask.url.split("#")[0].split("?");
-  const keys = [...new URLSearchParams(query.join("?")).keys()];
+  const pairs = query.join("?").split("&").filter(Boolean);
   const folder = path.slice(0, path.lastIndexOf("/") + 1);
   const cuts = [...folder.matchAll(/\//g)].map(({ index }) => index + 1);
   const digests = await Promise.all(cuts.map((cut) => hashOf(bytesOf(folder.slice(cut)))));
   const prefixes = new Map(cuts.map((cut, i) => [digests[i].slice(0, DIGEST_DIGITS), folder.slice(0, cut)]));
-  return { ...ask, name: path.slice(folder.length) + (ask.range ? `?${ask.range.start}-${ask.range.end}` : ""), folder: `${ask.type} ${ask.track} ${folder}`, prefixes, keys };
+  return { ...ask, name: path.slice(folder.length) + (ask.range ? `?${ask.range.start}-${ask.range.end}` : ""), folder: `${ask.type} ${ask.track} ${folder}`, prefixes, pairs };
 }

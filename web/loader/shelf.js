@@ -86,6 +86,8 @@ export class Shelf {
   #fetched = [];
   /** @type {Request[]} For video, the newest first. That one's notice may be yet to come. */
   #asked = [];
+  /** @type {Map<unknown, {pairs: string[], isNamedByQuery: boolean}>} By the last request for each playlist of audio. */
+  #audios = new Map();
 
   /** Of a segment of the next higher quality, or 0. */
   get higherSize() {
@@ -128,7 +130,7 @@ export class Shelf {
   /** @param {Request} request */
   noteAsked(request) {
     this.#fetched = this.#fetched.filter((each) => each.request.type !== request.type || ++each.later <= MOST_OVERTAKEN);
-    if (request.type !== "video") return;
+    if (request.type === "audio") return this.#noteAudio(request);
     this.#asked = [request, ...this.#asked.slice(0, 1)];
     this.#followPlayer();
   }
@@ -148,6 +150,12 @@ export class Shelf {
     }
   }
 
+  /** @param {Request} request A signature changes with each segment, and a session's token is the video's too. What is neither may name the language. */
+  #noteAudio({ track, pairs }) {
+    const steady = pairs.filter((pair) => this.#audios.get(track)?.pairs.includes(pair));
+    this.#audios.set(track, { pairs, isNamedByQuery: steady.some((pair) => !this.#asked.some((video) => video.pairs.includes(pair))) });
+  }
+
   /** @param {Request} request */
   #claims(request) {
     return this.#parcelsAt(request).filter(({ isSpent }) => !isSpent);
@@ -155,8 +163,7 @@ export class Shelf {
 
   /** @param {Request} request Of the folders with which its own ends, only the longest counts. */
   #parcelsAt(request) {
-    // Audio with more in its query than the video has may be told by that from the audio that is carried.
-    if (request.type === "audio" && this.#asked[0] && request.keys.some((key) => !this.#asked[0].keys.includes(key))) return [];
+    if (request.type === "audio" && this.#audios.get(request.track)?.isNamedByQuery) return [];
     const prefixes = this.#parcels.map(({ notice }) => tieOf(notice, request)?.prefix.length ?? NaN);
     const shortest = Math.min(...prefixes.filter(Boolean));
     return this.#parcels.filter(({ notice }, i) => notice.name === request.name && prefixes[i] === shortest);
