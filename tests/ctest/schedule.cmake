@@ -62,7 +62,7 @@ foreach(test IN LISTS tests)
       math(EXPR cost "${cost} + 50")
     endif()
     set_tests_properties("${test}" PROPERTIES COST ${cost})
-  elseif(name MATCHES "${longest_stories}|^stories.shuffle|FullEdge")
+  elseif(name MATCHES "${longest_stories}|^stories.shuffle|FullEdge|^join.(PackedGap|Trial|Order|GapJoin)")
     set_tests_properties("${test}" PROPERTIES COST 30 TIMEOUT 2400)  # Minutes alone, and they run beside compilers.
   elseif(name MATCHES "^stories\\.|^standby.Failover")
     set_tests_properties("${test}" PROPERTIES COST 10 TIMEOUT 1200)
