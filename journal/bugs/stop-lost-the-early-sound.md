@@ -9,6 +9,9 @@
 **Fix.** A stop gives it to the spool. For the first minute the log keeps it, and an adoption takes it.
 Spooling it on arrival was not chosen: it is edited at the keyframe, only its last minute counts, and a sound check's End must leave no recording.
 
+**A bug in the fix.** A standby that was restarted twice within a keyframe interval kept a take of sound alone. Takes are joined by pictures, so the export had those 3 s twice, and exited 0.
+Now only a lone server keeps such a take. In a pair the partner has that sound, unless it was down too: that case is still open.
+
 **Test.** `InputLoss.AStopKeepsTheSound…`, and "outlives a stop" and "and a crash" in `product.received_input`.
 
 **Cost.** The log is synced eight times a second meanwhile. After over a minute without a picture, a crash leaves only the last 4 to 7 s of that sound.

@@ -61,8 +61,11 @@ Bytes LogRest::pass(ByteView part) {
   return rest;
 }
 
-RestCutter::RestCutter(const StreamEnd& end)
-    : born_(end.reached), has_begun_(!end.packets.empty()), has_picture_(has_begun_) {
+RestCutter::RestCutter(const StreamEnd& end, bool keeps_lone_sound)
+    : born_(end.reached),
+      keeps_lone_sound_(keeps_lone_sound),
+      has_begun_(!end.packets.empty()),
+      has_picture_(has_begun_) {
   if (has_begun_) cutter_.go_on_after(end.packets);
 }
 
@@ -91,7 +94,8 @@ std::vector<Cut> RestCutter::add(ByteView rest, bool is_last) {
     }
   }
   if (is_last) cutter_.handle_end();
-  const bool begins = (is_last || cutter_.saw_keyframe()) && !std::exchange(has_begun_, true);
+  const bool begins =
+      ((is_last && keeps_lone_sound_) || cutter_.saw_keyframe()) && !std::exchange(has_begun_, true);
   std::vector<Cut> cuts = begins ? cutter_.take_early_sound() : std::vector<Cut>{};
   while (auto cut = cutter_.poll_cut()) cuts.push_back(std::move(*cut));
   return cuts;

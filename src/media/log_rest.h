@@ -29,7 +29,8 @@ class LogRest {
 // Cuts that rest as the origin would have. Births go on from `end.reached`, at the pace of the timestamps.
 class RestCutter {
  public:
-  explicit RestCutter(const StreamEnd& end);
+  // `keeps_lone_sound`: also if no keyframe follows it.
+  RestCutter(const StreamEnd& end, bool keeps_lone_sound);
 
   [[nodiscard]] std::vector<Cut> add(ByteView rest, bool is_last);
   // The births at which it has met the mark of a loss since the last call.
@@ -41,6 +42,7 @@ class RestCutter {
 
   Cutter cutter_;
   Instant born_;
+  bool keeps_lone_sound_;
   bool has_begun_;         // With its early sound.
   bool has_picture_;       // Until then, its sound sets the pace.
   int pid_ = kPatPid;      // Whose frames do, once one has come.

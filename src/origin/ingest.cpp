@@ -166,7 +166,7 @@ void Ingest::save_backlog(Instant until) {
   if (ended_) return;
   hurry(std::max(until, host_now() + kLongestCatchingUp));
   // The event may go on after the next start. A log that stays has that sound, and must not find it stored.
-  if (has_begun_ || read_since_end_ || (is_logged_ && has_left_backlog_)) return;
+  if (!keeps_lone_sound_ || has_begun_ || read_since_end_ || (is_logged_ && has_left_backlog_)) return;
   has_begun_ = true;
   begin();
 }

@@ -27,6 +27,9 @@ class Ingest {
 
   // It gets the sound from before the first keyframe, which begins the take but is never published.
   void keep_early_sound(std::function<void(const Cut&)> keep) { on_early_sound_ = std::move(keep); }
+  // It gets that at a stop too, though no keyframe has come. Not with partners: their takes are joined by
+  // pictures, so such a take would repeat their sound.
+  void keep_lone_sound() { keeps_lone_sound_ = true; }
   // It hears when an encoder comes or goes, after the cuts that precede that and before those that follow.
   void keep_marks(std::function<void(const ConnectionMark&)> keep) { on_mark_ = std::move(keep); }
   // It hears that input has arrived and is lost, with the birth of the last cut before that, if any, and
@@ -148,6 +151,7 @@ class Ingest {
   std::optional<std::int64_t> last_loss_;  // Its offset in the take.
   bool disk_is_behind_ = false;
   bool holds_unstored_ = false;
+  bool keeps_lone_sound_ = false;
   bool writer_was_idle_ = false;  // Since the End or the stop.
   bool has_left_backlog_ = false;
   bool lacks_backlog_ = false;  // For certain.

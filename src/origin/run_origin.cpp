@@ -60,6 +60,7 @@ class OriginHost {
 
   Result<> run() {
     ingest_.keep_early_sound(std::bind_front(&KeeperThread::add_early_sound, &keeper_));
+    if (!driver_) ingest_.keep_lone_sound();
     ingest_.keep_losses(std::bind_front(&KeeperThread::add_loss, &keeper_));
     ingest_.measure_log_by(std::bind_front(input_log_bytes, options_.data));
     if (driver_) ingest_.keep_marks(std::bind_front(&OriginHost::note_mark, this));

@@ -130,7 +130,7 @@ TEST(LogRest, ItIsCutAndDatedAsTheOriginWouldHave) {
   const Bytes rest = join({pictures(55, 65), mark(kLeft), mark(kBegan, kSecond), pictures(5, 20)});
   Bytes all;
   std::vector<Instant> keyframes;
-  for (const Cut& cut : RestCutter{{had, kFirst}}.add(rest, true)) {
+  for (const Cut& cut : RestCutter{{had, kFirst}, true}.add(rest, true)) {
     all = join({all, cut.media});
     if (cut.keyframe) keyframes.push_back(cut.born);
   }

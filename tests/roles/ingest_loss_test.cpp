@@ -98,10 +98,19 @@ TEST_F(InputLoss, ABacklogThatAStopLeavesInAPipeIsMarkedAsWellAsLogged) {
 }
 
 TEST_F(InputLoss, AStopKeepsTheSoundFromBeforeAKeyframeThatHasYetToCome) {
+  ingest.keep_lone_sound();
   const Bytes sent = write_sound();
   EXPECT_TRUE(doubt_is_announced(source.writing.get())) << "A crash must find it in the log.";
   ingest.save_backlog(host_now());
   EXPECT_EQ(early_sound, sent);
+}
+
+TEST_F(InputLoss, WithPartnersNeitherAStopNorAnAdoptionMakesATakeOfSoundAlone) {
+  const Bytes sent = write_sound();
+  ingest.save_backlog(host_now());
+  EXPECT_EQ(early_sound, Bytes{});
+  EXPECT_TRUE(RestCutter({}, false).add(sent, true).empty());
+  EXPECT_FALSE(RestCutter({}, true).add(sent, true).empty());
 }
 
 TEST_F(InputLoss, TheLogKeepsWhatTheDiskHasYetToTake) {

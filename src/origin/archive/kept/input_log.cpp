@@ -138,7 +138,7 @@ class Continuation {
         // behind.
         end_{last.media, Instant{(last.media.empty() ? label.time : last.born).time_since_epoch() - offset_}},
         rest_(last.media.empty() ? StreamEnd{} : end_, log.head),
-        cutter_(end_),
+        cutter_(end_, label.alone),
         previous_(label.alone ? last.previous : 0),
         source_(last.source.plus(last.media.size())),
         id_(highest_kept(data)),
