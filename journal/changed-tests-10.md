@@ -59,4 +59,4 @@ It covers every line changed or removed in `tests`, `fuzz`, `lab`, `scenarios`, 
 | 6 | **Open.** The simulated edge's 1,500 handshakes a second have no measurement. |
 | 8 | **Open.** Without the retry, CI would fail once in seventy runs for a deadlock inside GStreamer. |
 | 10 | **Open.** |
-| | In the first run beside cold builds, the `join` tests that encode took up to 209 s of their 300. They now count among the longest. |
+| | In the first run beside cold builds, the `join` tests that encode took up to 209 s of their 300. They now have 1,200 s. |
