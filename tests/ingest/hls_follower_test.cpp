@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "hls_packager.h"
+#include "tests/support/known_issue.h"
 
 namespace mixcast::ingest::hls {
 namespace {
@@ -112,6 +113,20 @@ TEST_F(HlsFollower, GoesByNumbersWhereEachSessionHasOtherNames) {
     }
     EXPECT_EQ(record(), "1 2 3 4 5 6 7 8");
   }
+}
+
+TEST_F(HlsFollower, RepeatsNothingOfABackupWithOtherNamesNumbersAndBytes) {
+  server_.start_anew(false);
+  server_.play(8);
+  server_.run_for(1s);
+  for (VirtualPackager::Made& each : packager_.made) each = {each.number + 5000, "b" + each.name, each.at};
+  packager_.restart(5008, "b");
+  packager_.run_began = 0;
+  packager_.is_watermarked = true;
+  server_.play(2);
+  const std::string all = record();
+  EXPECT_THAT(all, testing::MatchesRegex("1 2 3 4 5 6 7 8 (7 )?(8 )?9 10"));
+  known_issue([&] { EXPECT_EQ(all, "1 2 3 4 5 6 7 8 9 10"); });
 }
 
 TEST_F(HlsFollower, SeesNoLossWhenAPackagerBeginsAnewWithHigherNumbers) {

@@ -6,6 +6,7 @@
 #include "media/rung_label.h"
 #include "media/table_writer.h"
 #include "tests/support/coded_ladder.h"
+#include "tests/support/known_issue.h"
 
 namespace mixcast {
 namespace {
@@ -144,6 +145,19 @@ TEST(LadderSplitter, LabelledRungsKeepTheirNamesWhateverTheirHeights) {
   })};
   EXPECT_EQ(run.splits.at(0).ladder, (Ladder{{"source", 36}, {"96p", 96}, {"48p", 48}, {"audio", 0}}));
   EXPECT_EQ(frame_hashes(run.watch({kTopRung}), "-map 0:v"), frame_hashes(stream, "-map 0:v:0"));
+}
+
+TEST(LadderSplitter, RungsTakeTheNamesOfAPackagersNewVariants) {
+  const auto labelled = [](const std::vector<std::string>& names) {
+    return with_first_program(encode_ladder(), [&](ProgramMap& program) {
+      program.streams[0].descriptors = rung_label(names, Rungs::kReceived);
+    });
+  };
+  Bytes stream = labelled({"a", "b", "c"});
+  std::ranges::copy(labelled({"top", "a", "b"}), std::back_inserter(stream));
+  const Splitting run{stream};
+  ASSERT_EQ(run.splits.at(0).ladder.value().at(0).name, "a");
+  known_issue([&] { EXPECT_EQ(run.splitter.ladder().at(0).name, "top"); });
 }
 
 TEST(LadderSplitter, EveryRungHasALanguageThatTheFirstProgramLacks) {
