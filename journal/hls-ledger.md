@@ -57,5 +57,4 @@ Three things were taken out of the packager or the oracle, since no follower can
 - A backup whose bytes differ repeats up to two segments. So does one whose names and bytes both change with the session.
 - Repacking counts frames, but does not compare their times. A segment of MPEG-TS that is cut at a packet's end passes, and a picture that spans two segments loses its rest.
 - A rung keeps its first name when a packager comes back with a higher variant (`LadderSplitter::describe`).
-- AC-3 whose layout changes at an ad is copied into the MP4.
 - ID3 in `emsg` boxes is dropped.

@@ -76,6 +76,21 @@ TEST(ExportedSound, AnMp4HasAllOfSoundThatChangesItsCodec) {
               0.15);
 }
 
+TEST(ExportedSound, Ac3ThatChangesItsChannelsBecomesAacInAnMp4) {
+  for (const auto& [codec, channels] : {std::pair{"ac3", 2}, {"ac3", 6}, {"eac3", 2}, {"eac3", 6}}) {
+    const auto sent = [name = codec](int count) {
+      return encoder({48}, {"eng"}, fmt::format("-b:a:0 192k -c:a {} -ac {}", name, count));
+    };
+    const Scratch scratch;
+    ASSERT_EQ(export_recording(event_of({sent(2), sent(channels)}), scratch / "all.mp4").value(),
+              Omissions{});
+    const Bytes said = filter(
+        "ffprobe -v error -select_streams a -show_entries stream=codec_name -of default=nw=1:nk=1 /dev/stdin",
+        contents(scratch / "all.mp4"));
+    EXPECT_EQ((std::string{said.begin(), said.end()}), fmt::format("{}\n", channels == 2 ? codec : "aac"));
+  }
+}
+
 TEST(ExportedSound, TablesFollowOpusThatChangesItsChannels) {
   const std::vector connections{opus(2), opus(6)};
   const std::vector<Bytes> sent = descriptors_of_sound(join({connections[0], connections[1]}));

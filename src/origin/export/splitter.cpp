@@ -77,6 +77,16 @@ struct SoundAndData {
   }
 };
 
+// ATSC A/52, 5.4.2.3 and E.1.2.2. Only a frame with samples of its own tells. Above stereo there may be an
+// LFE.
+std::optional<SoundFormat> ac3_format(const ElementaryStream& stream, ByteView bytes) {
+  const auto frames = whole_frames_in(bytes);
+  if (frames.empty() || frames.front().samples == 0 || bytes.size() < 7) return std::nullopt;
+  const bool is_enhanced = bytes[5] >> 3 > 10;
+  const int mode = is_enhanced ? bytes[4] >> 1 & 7 : bytes[6] >> 5;
+  return SoundFormat{stream.codec(), mode, frames.front().sample_rate, mode > 2 ? 6 : 2};
+}
+
 }  // namespace
 
 std::vector<ByteView> parts_of(ByteView picture) {
@@ -99,6 +109,7 @@ std::optional<SoundFormat> sound_format(const Splitter::Unit& unit) {
     const int code = aac_format(unit.bytes);
     return SoundFormat{stream.codec(), code, read_adts_header(unit.bytes).sample_rate, code >> 6 & 7};
   }
+  if (stream.codec().ends_with("AC-3")) return ac3_format(stream, unit.bytes);
   // The higher codes of Opus give each channel a stream of its own.
   if (!is_mpeg_audio(stream))
     return SoundFormat{stream.codec(), opus_layout(stream), 0, opus_layout(stream) & 15};

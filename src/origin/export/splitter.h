@@ -36,7 +36,7 @@ struct PictureGroup {
 // What FFmpeg and players expect to stay the same in a track of sound. What its headers do not tell is 0.
 struct SoundFormat {
   std::string codec;
-  int code = 0;  // aac_format() or opus_layout().
+  int code = 0;  // aac_format(), opus_layout(), or the mode of AC-3.
   int sample_rate = 0;
   int channels = 0;
 
