@@ -1,6 +1,7 @@
 // An HLS input goes on from its ledger after a restart, and an End names what is listed and could not be had.
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
 import { describe, it } from "node:test";
 
 import { Api } from "./api.mjs";
@@ -48,6 +49,24 @@ describe("An HLS input", { concurrency: 2 }, () => {
     live.count = 6;
     return origin;
   }));
+
+  story("takes a variant that the master playlist gains, though the old one goes on", async (show) => {
+    const live = Object.assign(await listLive(show, 20), { count: 0, countOf: () => live.count });
+    const path = join(show.folder, "hls/show/master.m3u8");
+    const both = readFileSync(path, "utf8");
+    writeFileSync(path, both.replace(/#EXT-X-STREAM-INF.*\nv1.*/, ""));
+    const origin = await follow(show, live);
+    live.count = 2;
+    await origin.says(/is publishing/);
+    writeFileSync(path, both);
+    let refusals = 0;
+    live.refuses = (url) => url.endsWith("index.m3u8") && refusals++ === 0; // So it reads the master playlist again.
+    live.countOf = (_, due) => Math.max(due, 2);
+    await until("the new variant is fetched", () => live.fetched.some((url) => url.includes("/v1/")));
+    assert.ok(!live.fetched.includes("/show/v0/index19.ts"), "it waited for the old variant's end");
+    const own = live.fetched.filter((url) => url.includes("/v0/"));
+    assert.deepEqual([...new Set(own)], Array.from(new Set(own), (_, at) => `/show/v0/index${at}.ts`));
+  });
 
   story("fails an End that comes while a listed segment cannot be had", async (show) => {
     show.atEventEnd = [];
