@@ -82,6 +82,8 @@ https://backup.example/low.m3u8
 hevc.m3u8
 #EXT-X-STREAM-INF:BANDWIDTH=64000,CODECS="mp4a.40.2"
 radio.m3u8
+#EXT-X-STREAM-INF:BANDWIDTH=3300000,RESOLUTION=1280x720,CODECS="avc1.64001f,ac-3",AUDIO="ac3"
+https://backup.example/high.m3u8
 #EXT-X-I-FRAME-STREAM-INF:BANDWIDTH=1000,URI="frames.m3u8"
 )");
   const Lineup lineup = choose_lineup(master.value(), "", wishes).value();

@@ -24,12 +24,14 @@ bool repeats(const Master::Variant& a, const Master::Variant& b) {
 std::vector<int> usual_programs(const std::vector<Master::Variant>& variants, bool is_carried) {
   const Codec best = codec_of(std::ranges::min(variants, {}, codec_of));
   std::vector<int> programs;
+  std::vector<Master::Variant> fitting;
   for (int program = 0; const Master::Variant& variant : variants) {
     ++program;
     const bool fits = codec_of(variant) == best || (is_carried && codec_of(variant) != Codec::kNone);
-    if (fits &&
-        std::ranges::none_of(programs, [&](int each) { return repeats(variants[each - 1], variant); }))
+    if (!fits) continue;
+    if (std::ranges::none_of(fitting, [&](const auto& each) { return repeats(each, variant); }))
       programs.push_back(program);
+    fitting.push_back(variant);
   }
   std::ranges::stable_sort(programs, std::greater{}, [&](int each) { return variants[each - 1].bandwidth; });
   return programs;
