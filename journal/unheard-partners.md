@@ -22,7 +22,7 @@ An export with nothing else against it says "That is the only doubt", so an orga
 
 - End lists it in `holes`, and has no field of its own for it. The released `matchday.sh` stops repeating an End only when it sees `holes`, and would have waited 5 minutes and then given up the day.
 - The simulated pair's `has_holes` leaves it out, and the checkers go on demanding every published frame of an export with no other doubt. Counting it there would have excused most of the fault tests.
-- An event that was over before the partner's last word is confirmed, and so is `--event last` of it. Otherwise starting both servers and stopping them in turn would bring the doubt back.
+- An event that was over before the partner's last word is confirmed, and so is `--event last` of it, [unless a later one was begun](bugs/last-was-the-previous-match.md). Otherwise starting both servers and stopping them in turn would bring the doubt back.
 - A partner that returns with an empty disk settles it, as before. What only the old disk had cannot come back.
 
 ## A false alarm that the rule would have made

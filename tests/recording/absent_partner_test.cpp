@@ -1,6 +1,7 @@
 // An export fails while a partner that has not been heard may have what the recording lacks.
 
 #include "origin/archive/evidence.h"
+#include "origin/archive/ledger.h"
 #include "tests/recording/kept.h"
 #include "tests/recording/trial.h"
 
@@ -162,6 +163,23 @@ TEST_F(SilentPartner, OnlyWhatWasOverBeforeItsLastWordIsConfirmed) {
   EXPECT_TRUE(is_unheard({.event = "2", .to = "0:04"}));
   EXPECT_TRUE(is_unheard({.event = "2", .from = "0:08"}));
   EXPECT_TRUE(is_unheard({}));
+}
+
+TEST_F(SilentPartner, TheLastEventMayBeOneThatOnlyItHas) {
+  start_with_partners();
+  store(0, 50);
+  end_at(60);
+  Ledger ledger;
+  const auto doubts_after = [&](const Ledger::Entry& facts) {
+    ledger.add(2, facts);
+    EXPECT_TRUE(write_ledger(folder, ledger));
+    EXPECT_FALSE(is_unheard({.event = "1"}));
+    EXPECT_EQ(is_unheard({}), is_unheard({.event = "last"}));
+    return is_unheard({.event = "last"});
+  };
+  EXPECT_FALSE(doubts_after({})) << "a server's start has opened it";
+  EXPECT_TRUE(doubts_after({.begun = true}));
+  EXPECT_FALSE(doubts_after({.recording = EventId{}, .empty = true}));
 }
 
 TEST_F(SilentPartner, ItCountsFromTheLastPictureToTheEnd) {

@@ -64,6 +64,22 @@ TEST(CutOff, AStandbyMayHaveWhatOurInputLacksLongAfterItsLastWord) {
   EXPECT_TRUE(is_proved(show.machine(kA).disk));
 }
 
+TEST(CutOff, AStandbyWhoseHeartbeatsComeWithoutItsCopiesIsNotHeard) {
+  for (const bool disk_hangs : {false, true}) {
+    Show show;
+    show.open();
+    ASSERT_TRUE(is_proved(show.machine(kA).disk));
+    if (disk_hangs) show.machine(kB).hung = 1;
+    if (!disk_hangs) show.cut(kA, {kB}, Paths::kCopies);
+    show.run_for(15s);
+    EXPECT_TRUE(awaits_partner(show.machine(kA).disk)) << disk_hangs;
+    show.machine(kB).hung = 0;
+    show.paths = {};
+    show.run_for(15s);
+    EXPECT_TRUE(is_proved(show.machine(kA).disk)) << disk_hangs;
+  }
+}
+
 TEST(CutOff, AServerThatRestartsAloneDoubtsTheTimeThatItWasDown) {
   Show show;
   show.open();

@@ -3,6 +3,7 @@
 #include "media/cargo.h"
 #include "media/lead_in.h"
 #include "media/skew.h"
+#include "origin/archive/ledger.h"
 #include "origin/archive/old_formats.h"
 #include "origin/archive/retention.h"
 #include "origin/export/hot_copy_words.h"
@@ -148,6 +149,17 @@ bool had_partners(const Event& event, const Catalog& catalog, const Evidence& ev
   });
 }
 
+// Whether the organizer has begun or ended an event after the last one here, and not all have shown it empty.
+bool has_unseen_event(const Path& folder, const Catalog& catalog) {
+  const Result<Ledger> ledger = read_ledger(folder);
+  const EventNumber last = catalog.events().empty() ? 0 : catalog.events().back().number;
+  return !ledger || std::ranges::any_of(ledger->events(), [&](const auto& each) {
+    if (each.second.recording.value_or(EventId{}).ordinal != 0) return false;
+    return each.first > last && (each.second.begun || each.second.ordered) && !each.second.empty &&
+           !each.second.spooled;
+  });
+}
+
 // No later input belongs to it.
 EventTime over_at(const Event& event, const Catalog& catalog) {
   if (!event.published()) {
@@ -279,7 +291,10 @@ void Recording::judge_partners(const ClipRange& range, const Catalog& catalog, c
       return false;
     return *since <= (range.end < event.end ? playlist_.back().born : over_at(event, catalog));
   };
-  if (std::ranges::any_of(events_, is_concerned))
+  const bool asks_for_later = range.later || (range.is_open_ended && !range.began);
+  if (std::ranges::any_of(events_, is_concerned) ||
+      (asks_for_later && evidence.company == Evidence::Company::kPartners &&
+       has_unseen_event(folder_, catalog)))
     unheard_ = fmt::format("a partner has not been heard since {}, and may have video that is not here",
                            to_local_time(*since));
 }

@@ -268,8 +268,18 @@ void Seals::watch_input(const View& view) {
   }
 }
 
-// A partner that is silent may be cut off, and still have the encoder.
+void Seals::watch_copies(const View& view) {
+  for (std::size_t i = 0; const Partner& each : view.partners) {
+    Contact& contact = contacts_.try_emplace(each.address, Contact{view.now}).first->second;
+    const bool stores = each.state.stored.born >= copier_.shelf().stored().born - kTogether;
+    if (copier_.is_level_with(view.now, i++) && stores) contact = {view.now, view.now};
+  }
+}
+
+// A partner that is silent may be cut off, and still have the encoder. So may one whose heartbeats come while
+// its disk hangs, or its copies do not.
 void Seals::watch_partners(const View& view) {
+  watch_copies(view);
   if (view.own.role != Role::kActing || copier_.has_unstored(NoteKind::kApart) ||
       !notes().unsettled(NoteKind::kApart).empty())
     return;
@@ -279,12 +289,16 @@ void Seals::watch_partners(const View& view) {
       notes().of_terms.lower_bound(at_time(NoteKind::kApart, shelf.stored().born - 2 * kLostInput));
   const bool was_judged = last != notes().of_terms.end() && last->kind == NoteKind::kApart;
   for (const Partner& each : view.partners) {
-    if (each.alive(view.now) || (each.state.wants_end && each.serves(view.own.head.event))) continue;
+    Contact& contact = contacts_.at(each.address);
+    const bool is_heard = each.alive(view.now) && contact.awaited >= view.now - kTogether;
+    if (is_heard || (each.state.wants_end && each.serves(view.own.head.event))) continue;
+    // A disk that is only full stores the doubt, and so settles it. Once is enough.
+    if (each.alive(view.now)) contact.awaited = kNever;
+    const Instant heard = each.alive(view.now) ? contact.copied : each.answered;
     EventTime since = shelf.inside_event() && !was_judged ? shelf.stored().born : *view.clock;
     // If it had input at its last word, ours may have stopped a moment before.
-    if (each.answered != kLongAgo)
-      since = *view.clock - (view.now - each.answered) -
-              (each.state.input_silence < kSilence / 2 ? kLostInput : 0s);
+    if (heard != kLongAgo)
+      since = *view.clock - (view.now - heard) - (each.state.input_silence < kSilence / 2 ? kLostInput : 0s);
     Note note = at_time(NoteKind::kApart, since);
     while (notes().of_terms.contains({NoteKind::kMet, note.number})) --note.number;
     copier_.note_term(note);

@@ -62,9 +62,16 @@ class Seals {
   void watch_contact(const View& view);
   void watch_disks(const View& view);
   void watch_input(const View& view);
+  void watch_copies(const View& view);
   void watch_partners(const View& view);
   void note_forgetting(EventTime since);
   void regain_sight(const View& view);
+
+  // With a partner's disk.
+  struct Contact {
+    Instant awaited;  // Since when, or never once that is noted.
+    Instant copied = kLongAgo;
+  };
 
   Rank rank_;
   SegmentId disk_;
@@ -72,6 +79,7 @@ class Seals {
   // If such a term turns out to have run, it did so on a disk that this one has replaced.
   std::set<Term> only_prepared_;
   std::map<Address, std::pair<SegmentId, Instant>> last_words_;
+  std::map<Address, Contact> contacts_;
   EventTime noted_backlog_;
   Instant unwritten_ = kLongAgo;      // When input may last have waited for some server's disk.
   Instant noted_gap_ = kNever;        // Our last input, after which a partner is noted to have had more.
