@@ -70,4 +70,14 @@ std::vector<std::string> name_other_parts(SegmentId segment, const Catalog& cata
   return named;
 }
 
+bool has_unseen_event(const Path& folder, const Catalog& catalog) {
+  const Result<Ledger> ledger = read_ledger(folder);
+  const EventNumber last = catalog.events().empty() ? 0 : catalog.events().back().number;
+  return !ledger || std::ranges::any_of(ledger->events(), [&](const auto& each) {
+    if (each.second.recording.value_or(EventId{}).ordinal != 0) return false;
+    return each.first > last && (each.second.begun || each.second.ordered) && !each.second.empty &&
+           !each.second.spooled;
+  });
+}
+
 }  // namespace mixcast

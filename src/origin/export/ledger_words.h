@@ -15,4 +15,7 @@ namespace mixcast {
 // A hole, if the event of that segment was ended elsewhere, and the archive has yet to say where.
 std::set<std::string> name_missed_end(const Path& folder, SegmentId segment, const Catalog& catalog);
 
+// Whether the organizer has begun or ended an event after the last one here, and not all have shown it empty.
+[[nodiscard]] bool has_unseen_event(const Path& folder, const Catalog& catalog);
+
 }  // namespace mixcast

@@ -3,7 +3,6 @@
 #include "media/cargo.h"
 #include "media/lead_in.h"
 #include "media/skew.h"
-#include "origin/archive/ledger.h"
 #include "origin/archive/old_formats.h"
 #include "origin/archive/retention.h"
 #include "origin/export/hot_copy_words.h"
@@ -146,17 +145,6 @@ bool had_partners(const Event& event, const Catalog& catalog, const Evidence& ev
   if (!event.published()) return evidence.company == Evidence::Company::kPartners;
   return std::ranges::any_of(catalog.runs(), [&](const StoredRun& run) {
     return slot_of(run.event) == event.first_slot && run.id.term != 0 && !run.had_no_partners();
-  });
-}
-
-// Whether the organizer has begun or ended an event after the last one here, and not all have shown it empty.
-bool has_unseen_event(const Path& folder, const Catalog& catalog) {
-  const Result<Ledger> ledger = read_ledger(folder);
-  const EventNumber last = catalog.events().empty() ? 0 : catalog.events().back().number;
-  return !ledger || std::ranges::any_of(ledger->events(), [&](const auto& each) {
-    if (each.second.recording.value_or(EventId{}).ordinal != 0) return false;
-    return each.first > last && (each.second.begun || each.second.ordered) && !each.second.empty &&
-           !each.second.spooled;
   });
 }
 
