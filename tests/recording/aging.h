@@ -41,7 +41,7 @@ class Shows : public ::testing::Test {
     RunId run = identifies || !read_run_notes(data)->empty()
                     ? RunId{segments.front().id, term, choose_event(data, segments.front()).value()}
                     : RunId{};
-    if (run.event.ordinal != 0 && number_of(run.event) == 0) run.event.random |= 1;  // As format 4 drew it.
+    if (as_format_4 && run.event.ordinal != 0 && number_of(run.event) == 0) run.event.random |= 1;
     for (Segment& segment : segments) segment.run = run;
     EXPECT_TRUE(copies.commit(segments));
     const auto chunks = list_chunks(copies_in(data));
@@ -87,14 +87,18 @@ class Shows : public ::testing::Test {
   Disk disk;
   SegmentId last = 0;
   EventTime last_born;
-  Witness known;           // To the next run that is stored.
-  bool identifies = true;  // Otherwise the records are as in format 3, until a start has converted them.
+  Witness known;            // To the next run that is stored.
+  bool identifies = true;   // Otherwise the records are as in format 3, until a start has converted them.
+  bool as_format_4 = true;  // Its ids let a break end an event.
 };
 
 // The parameter is the format of the records.
 class Aging : public Shows, public ::testing::WithParamInterface<int> {
  protected:
-  Aging() { identifies = GetParam() == 4; }
+  Aging() {
+    identifies = GetParam() >= 4;
+    as_format_4 = GetParam() <= 4;
+  }
 };
 
 }  // namespace mixcast::testing

@@ -71,6 +71,7 @@ TEST_P(Aging, ALaterShowOfAServerThatMissedATermDoesNotSplitTheEarlierOne) {
 }
 
 TEST_P(Aging, EachOfTheTwoKeepsItsOwnEnd) {
+  if (!as_format_4) GTEST_SKIP() << "a break alone parts these shows";
   for (const Duration later : std::array<Duration, 2>{5min, 20h}) {
     for (const Joint joint : {Joint::kExact, Joint::kLoose, Joint::kUnsaid}) {
       for (const auto& [ends_first, ends_second] : {std::pair{true, true}, {true, false}, {false, true}}) {
@@ -269,6 +270,7 @@ TEST_P(Aging, NorOneThatReachesIntoLaterTerms) {
 }
 
 TEST_P(Aging, NorOneThatIsAsLongAsABreak) {
+  if (!as_format_4) GTEST_SKIP() << "a break alone parts these shows";
   for (const bool was_break : {false, true}) {
     fs::remove_all(data);
     store(0, 0, 1, 0);
@@ -352,7 +354,7 @@ TEST_P(Aging, AnOpenTermIsNoDoubtInAnEventThatWasEndedHoursBefore) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Format, Aging, ::testing::Values(3, 4), ::testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Format, Aging, ::testing::Values(3, 4, 5), ::testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace mixcast::testing

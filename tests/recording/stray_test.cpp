@@ -85,6 +85,7 @@ TEST_P(Straying, ALoneShowThatNobodyEndedIsWholeWhenTheOneBeforeGivesWay) {
 }
 
 TEST_P(Straying, ItKeepsItsNumberAlsoIfNobodyEndedTheFirst) {
+  if (!as_format_4) GTEST_SKIP() << "a break alone parts these shows";
   for (const int hour : {1, 7 * 24}) {
     fs::remove_all(data);
     store(0, 0, 1, 0);
@@ -156,6 +157,7 @@ TEST_P(Straying, NorDoesAShowThatWasHandedOverLoseItsEndOrItsNumber) {
 }
 
 TEST_P(Straying, ABreakFromWhichNobodyWentOnOutlastsAPrune) {
+  if (!as_format_4) GTEST_SKIP() << "a break alone parts these shows";
   store(0, 0, 1, 0);
   store(100, 1, 1, last, Joint::kRestarts);
   ASSERT_TRUE(give_way());
@@ -164,6 +166,7 @@ TEST_P(Straying, ABreakFromWhichNobodyWentOnOutlastsAPrune) {
 }
 
 TEST_P(Straying, ALaterShowDoesNotBridgeAPrunedBreak) {
+  if (!as_format_4) GTEST_SKIP() << "a break alone parts these shows";
   for (const Joint joint : {Joint::kRestarts, Joint::kLoose}) {
     fs::remove_all(data);
     store(0, 0, 1, 0);
@@ -178,6 +181,7 @@ TEST_P(Straying, ALaterShowDoesNotBridgeAPrunedBreak) {
 }
 
 TEST_P(Straying, ABreakBeforeALoneShowOutlastsTheLossOfTheShowBefore) {
+  if (!as_format_4) GTEST_SKIP() << "a break alone parts these shows";
   const Path lost = store(0, 0, 1, 0);
   store(100, 2, 1, last, Joint::kRestarts);
   store(200, 4, 2, last, Joint::kLoose);
@@ -187,6 +191,7 @@ TEST_P(Straying, ABreakBeforeALoneShowOutlastsTheLossOfTheShowBefore) {
 
 // The other server has not heard of the second show, so no run names its last segment.
 TEST_P(Straying, LoneShowsOnAlternatingServersKeepTheirNumbers) {
+  if (!as_format_4) GTEST_SKIP() << "a break alone parts these shows";
   store(0, 0, 1, 0);
   end_with_time();
   const SegmentId first = last;
@@ -199,6 +204,7 @@ TEST_P(Straying, LoneShowsOnAlternatingServersKeepTheirNumbers) {
 }
 
 TEST_P(Straying, AnEarlierTakeoverDoesNotBridgeTheBreakAfterALostLoneShow) {
+  if (!as_format_4) GTEST_SKIP() << "a break alone parts these shows";
   hold_first(Joint::kExact);
   store(200, 2, 1, left_at, Joint::kRestarts);
   const Path lost = store(250, 4, 1, last, Joint::kRestarts);
@@ -210,6 +216,7 @@ TEST_P(Straying, AnEarlierTakeoverDoesNotBridgeTheBreakAfterALostLoneShow) {
 }
 
 TEST_P(Straying, SeveralLoneShowsKeepTheirNumbersWhenTheTakeoverIsPruned) {
+  if (!as_format_4) GTEST_SKIP() << "a break alone parts these shows";
   hold_first(Joint::kExact);
   store(200, 2, 1, left_at, Joint::kRestarts);
   note_false_break();
@@ -263,7 +270,7 @@ TEST_P(Straying, AnEndAfterARestartIsNotPutIntoAShowThatWasOnlyHeardOf) {
   EXPECT_EQ(end_now(), last);
 }
 
-INSTANTIATE_TEST_SUITE_P(Format, Straying, ::testing::Values(3, 4), ::testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Format, Straying, ::testing::Values(3, 4, 5), ::testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace mixcast::testing
