@@ -27,4 +27,6 @@ The developers, testers and reviewers that entries name are language models. "In
 | Groundwork for the arena | [path traits](path-traits.md), [a lab that says no](a-lab-that-says-no.md), [changed tests](changed-tests-6.md); `unlanded/` has designs that lost |
 | The arena | [a full edge](a-full-edge.md), [a reserve of upload](a-reserve-of-upload.md), [counted places](counted-places.md), [a deeper buffer](deeper-buffer.md), [the nearest edge](nearest-edge.md), [seats before upload](seats-before-upload.md), [bytes not played](bytes-not-played.md), [few carriers](few-carriers.md), [an edge's one line](one-line.md), [changed tests](changed-tests-7.md) |
 | Tabs, edges and sites | [the guard](guard.md), [RTP](fast-path.md), [a rush](edge-rush.md), [a fleet](edge-fleet.md), [an edge's speed](edge-speed.md), [a site's own HLS](own-site.md), [carrying it](carrying-hls.md), [its faults](hls-input-faults.md), [offices](sites.md), [input that is lost](input-that-is-lost.md) |
+| Proof and loss | [unheard partners](unheard-partners.md), [one word for a loss](one-word-for-a-loss.md), [stored files](stored-files.md), [checking the result](checking-the-result.md), [a ledger for HLS](hls-ledger.md), [the loader's ties](loader-ties.md), [the loader and the line](loader-and-the-line.md) |
+| Landing | [the work since b2691eab](work-since-b2691eab.md), [fuzzing](fuzzing.md), [changed tests](changed-tests-10.md) and [more](changed-tests-11.md), [finds that are open](open-finds.md) |
 | Results | [where the time goes](where-the-time-goes.md), [baseline](baseline.md), [measurements](measurements.md), [real machines](real-machines.md), [audit](audit.md), [second audit](audit-2.md), [rivals](rivals.md), [the first large simulations](scale.md), [spares](spares-curve.md), [simulations at full size](full-size.md), [200,000 viewers](large-audiences.md), [the arena on real machines](arena-machines.md), [a million at the top](million.md), [the soak](soak.md) |

@@ -568,3 +568,80 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [The lab's ladder had no slices](lab-ladder-had-no-slices.md)
 - [The trackers saw a famine after a crowd had got in](famine-after-a-crowd.md)
 - [An origin cut its rate to a quarter of its line](cut-far-below-the-line.md)
+- [An exported site froze for as long as the server had been down](a-break-between-two-spools-was-not-closed.md)
+- [A carried event excused the bad splices of later events](a-carried-event-excused-later-seams.md)
+- [Video came twice with exit 0 if a server's clock was over 15 hours off](a-clock-that-was-a-day-off.md)
+- [With slides, a short fault fails a whole export (open)](a-fault-between-slides-fails-the-export.md)
+- [An export lost its first keyframe interval if the standby had the better first picture](a-mended-opening-was-taken-for-pruned.md)
+- [`export --take` failed after any prune](a-pruned-take-failed-its-export.md)
+- [A restarted standby's early sound came twice](a-restarted-standby-repeated-sound.md)
+- [An export lacked the last two pictures, which only the standby had](a-standbys-last-pictures-fell-behind-the-end.md)
+- [After a crash, input that had come faster than real time fell behind the End](adopted-input-was-dated-ahead.md)
+- [A server that exits at the End did not answer an End with holes](an-end-with-holes-got-no-answer.md)
+- [An excerpt was cut at a keyframe that its rung did not have](an-excerpt-was-cut-at-one-rungs-keyframe.md)
+- [An End and an export confirmed a match of which an unheard partner had more](an-unheard-partner-was-excused.md)
+- [A backlog beyond an eighth of the memory was lost, though the disk had room](backlog-was-bounded-by-memory.md)
+- [A carried event's report had a delay of 0](carried-report-had-a-delay-of-zero.md)
+- [The carrier signed half a segment](carrier-signed-half-a-segment.md)
+- [`product.carry_peers` waited in vain for peers to feed a fan](carry-peers-fed-by-the-origin.md)
+- [AC-3 that changed its format was copied into an MP4](changing-ac3-was-copied.md)
+- [The component missed a crashed frame](component-missed-a-crashed-frame.md)
+- [A desk that lost its mates stood for 9 s](desk-without-mates.md)
+- [An End dropped a carried segment](end-dropped-a-carried-segment.md)
+- [The End of a sound check stopped the server](end-of-a-sound-check-stopped-the-server.md)
+- [An End or a stop passed over a hung input process whose sockets were empty](end-was-not-confirmed-by-the-input.md)
+- [An erased mark at the standby crashed the primary](erased-mark-crashed-the-primary.md)
+- [An erased mark made an export lose video, and exit 0](erased-mark-hid-spooled-input.md)
+- [A server that exits after its event did not answer an End that had holes](exiting-server-did-not-answer-its-end.md)
+- [An export beside a start left out a part of the backlog](export-beside-a-start-skipped-backlog.md)
+- [A backlog that outgrew the disk was lost without a word](full-disk-dropped-a-backlog.md)
+- [The guard starved the only path](guard-starves-the-only-path.md)
+- [A partner counted as heard though its input could not be copied](heartbeats-passed-for-a-partners-input.md)
+- [Short ads left freezes, and sound out of step](hls-ads-left-freezes.md)
+- [A variant's backup became a rung](hls-backup-became-a-rung.md)
+- [An HLS input hid missing packets](hls-damage-was-hidden.md)
+- [An End passed over listed segments that could not be had](hls-end-passed-over-listed-segments.md)
+- [A track of an HLS input that began late was out of step](hls-late-track-was-out-of-step.md)
+- [One long segment cost those after it](hls-long-segment-ended-the-input.md)
+- [A new variant was never taken](hls-new-variant-was-never-taken.md)
+- [A packager's opening was lost in silence](hls-opening-was-lost.md)
+- [A playlist was polled ten times as often as RFC 8216 allows](hls-playlist-was-polled-too-often.md)
+- [Repacking fMP4 lost frames in silence](hls-repacking-lost-frames.md)
+- [A restart of an HLS input repeated a segment, or lost some](hls-restart-repeated-or-lost-segments.md)
+- [Every segment of an HLS input was refused](hls-segments-were-refused.md)
+- [An HLS input lost sound](hls-sound-was-lost.md)
+- [Viewers of an HLS input stayed far behind after an outage](hls-viewers-stayed-behind.md)
+- [A backup of a running server exported half of a match, with exit 0](hot-backup-exported-half.md)
+- [A worker that hung looked sound, and one that paused looked like a full line](hung-worker-looked-sound.md)
+- [The export had segments that no server had announced](inherited-segments-had-no-line.md)
+- [An input that failed at a Begin stopped the server](input-failure-at-a-begin-stopped-the-server.md)
+- [Damage to the input log was exported with exit 0](input-log-had-no-checksums.md)
+- [An edge answered joiners with 200, and then starved them](joiners-starved-in-the-queue.md)
+- [The release before exported a newer folder's hole with exit 0](last-release-misread-a-newer-folder.md)
+- [`--event last` gave the previous match while only an unheard partner had the last](last-was-the-previous-match.md)
+- [The loader handed over another stream's segment](loader-gave-another-streams-segment.md)
+- [One failed range request turned ranges off for good](loader-gave-up-ranges.md)
+- [Shaka could not abort a request that waited for the mesh](loader-ignored-shakas-abort.md)
+- [A player with the loader never climbed again](loader-kept-the-lowest-quality.md)
+- [hls.js got no answer if the loader failed](loader-left-hls-js-waiting.md)
+- [A narrowing line stalled only with the loader](loader-stalled-on-a-narrowing-line.md)
+- [The loader waited 3.8 s for dead servers](loader-waited-for-dead-servers.md)
+- [After a crash, the input log's place was missed in three ways](log-lost-its-place.md)
+- [A break of 30 minutes parted an event of `mixcast origin`](long-break-parted-an-origins-event.md)
+- [Offices fed nobody, and so starved each other](offices-fed-nobody.md)
+- [After an upgrade, every earlier report was called incomplete](old-reports-called-incomplete.md)
+- [An edge's death cost the rest of a keyframe interval](rescue-gave-up-the-interval.md)
+- [A slate that two variants share stopped the server](shared-slate-stopped-the-carrier.md)
+- [Packets that SRT or WHIP gave up were only logged](srt-and-whip-losses-were-only-logged.md)
+- [A standby left at the End without waiting for its own input](standby-left-without-its-input.md)
+- [A start deleted the input log if any file could not be read](start-deleted-a-log-that-it-could-not-read.md)
+- [With `--oldest-gives-way`, a start deleted the archive and still refused to run](start-needed-room-for-the-whole-log.md)
+- [A stop or a crash lost the sound from before the first keyframe](stop-lost-the-early-sound.md)
+- [A copy of a stopped server's folder passed for a hot one](stopped-folder-passed-for-a-hot-copy.md)
+- [A standby's export said "stored twice" without a failover](stored-twice-without-a-failover.md)
+- [HLS events that b2691eab had stored still passed for transcoded](stored-variants-still-passed-for-transcoded.md)
+- [The export lacked early sound that only the standby had](the-standbys-early-sound-was-left-out.md)
+- [Video with a replaced key passed if the note of its admission could not be written](unwritten-admission-hid-a-replaced-key.md)
+- [`--viewers-per-shard` over 8,064 aborted the edge](viewers-per-shard-aborted-the-edge.md)
+- [WHIP's unconverted audio was thrown away](whip-audio-died-with-its-converter.md)
+- [The wire changed while its version stayed](wire-changed-under-its-version.md)
