@@ -8,4 +8,4 @@
 
 **Fix.** It stops when the master playlist has other tracks. Each new track finds its page of the ledger by its address, or else by its height and language.
 
-**Test.** `HlsLedger.ATrackOfAnotherLineup…`. "Takes a variant that the master playlist gains" in `product.hls_ledger`.
+**Test.** `HlsLedger.ATrackOfAnotherLineup…`. "Takes a variant that the master playlist gains" in `product.hls_ledger` covers the path, but passes on the old programs too. So the stop itself has no test that fails without it.
