@@ -148,3 +148,5 @@ A ladder of 2.5 Mbit/s broke it in all 9 such runs, with 11 to 49% missed, and n
 - A flow that keeps a queue in the middle and never overflows it, as BBR may. Lanes then move away only because they are late.
 - A bottleneck that many links of one server share: each yields by itself, as so many TCP flows would.
 - A downlink that an office shares looks like the fan's own.
+- A download that fills a buffer of 600 ms still costs a third of the video (simulated), since the viewer pauses its lanes for that queue. [An unlanded patch](unlanded/guard.patch) mends that for native viewers without a ladder, and has the figures.
+  It also has mends for two bounds that count segments, for a page that asks edges that are long gone, and for one that is stranded in its viewer's rung.
