@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "tests/support/known_issue.h"
 #include "tests/transport/bottleneck.h"
 
 namespace mixcast {
@@ -57,7 +58,22 @@ INSTANTIATE_TEST_SUITE_P(Guard, CalmBottleneck,
 // SharedLine.KeyframesThatOverflow... has the same path without another way.
 TEST(Guard, KeyframesThatKeepOverflowingAShortBufferMoveFewLanes) {
   Bottleneck path{{.buffer = 25ms, .stream = Rate::kbps(3500), .jitter = 1ms}};
-  EXPECT_GT(path.run_for(120s).stream_passed, 4.0 / 6);
+  const double passed = path.run_for(120s).stream_passed;
+
+  EXPECT_GT(passed, 4.0 / 6);
+  known_issue([&] { EXPECT_GT(passed, 0.99); });
+}
+
+TEST(KnownIssue, AllLanesReturnToAShortBufferSoonAfterAnUpload) {
+  Bottleneck path{{.buffer = 25ms, .jitter = 1ms}};
+  path.set_upload(true);
+  path.run_for(30s);
+  path.set_upload(false);
+  path.run_for(30s);
+  const double passed = path.run_for(10s).stream_passed;
+
+  EXPECT_GT(passed, 4.0 / 6);
+  known_issue([&] { EXPECT_GT(passed, 0.97); });
 }
 
 TEST(Guard, AStreamThatIsFasterThanThePathLeavesTcpItsHalf) {
