@@ -35,3 +35,13 @@ No promise is weaker than at b2691eab. Unheard partners, ladders and the loader'
 An `inherited` line repeats `published`, perhaps for a number that was announced and pushed before. A checker that wants each number once must skip it.
 Yielding to TCP, which the guides promised and the contract does not, now holds only where a lane has another way. That was ordered.
 
+## What came of it
+
+| | |
+| --- | --- |
+| 1 | Both bounds are back, as expected failures beside the hard floor: 0.75 for 0.99, and 0.72 for 0.97. **So two checks that passed are now expected to fail.** They passed only by the pacing that starved the only path. |
+| 2 | **Kept as a warning.** A publisher's own DELETE ends its stream, and a browser often sends it inside a picture. A mark would fail plain use by chance. The log's line still has no test. |
+| 3 | Both run for format 5. Nine stories are skipped there, which part shows by a break alone. |
+| 4 | Done. |
+
+Nobody else has read the changes after 6391f324.

@@ -169,3 +169,7 @@ With five slots, `carry_peers` then failed in CI, beside sanitized servers in it
 | A stage that fails | Stop; go on | Go on, so that one run shows every fault. |
 
 [The fuzzers](fuzzing.md) now make a search that can be run beforehand. Not built: pinned browsers, since Debian keeps only its latest; and builds, simulations and virtual tests in turn.
+
+The first run so was cold, and shared the machine with other builds, at a load of up to 210. It was stopped after 26 minutes, when the sanitized tests had just been built.
+One test had failed: `link.Noise.SendsTheVeryBytes…`, whose vector has the protocol's version in its prologue and had not been made anew for version 8.
+With warm caches and nothing else running, 2a624885 passed in one piece in 33 minutes: 13 for the builds, simulations and 5,733 tests on virtual time, 1 for the fuzzers, and 19 for 1,171 real-time tests.
