@@ -51,6 +51,8 @@ Three things were taken out of the packager or the oracle, since no follower can
 
 ## Not built
 
+A test with a real FFmpeg then found [seven losses and repeats](open-finds.md), four of them new.
+
 - The seeded packager has one track and no ads, and judges segments. Frames across a crash are judged apart, by `HlsLedger.ARestartAtAnyMoment…`. Neither runs the export, `--carry` or a pair.
 - A server with partners does not resume. Its backlog would be dated later than the partner's copy, and whether the export ties that was not tried. So what is listed while all servers are down is missing, unnamed.
 - After a restart of the server, the origin begins at a keyframe. Up to 0.4 s of pictures before it are lost unmarked, as a rule 0.2 s.
