@@ -25,7 +25,7 @@ The developers, testers and reviewers that entries name are language models. "In
 | Holes and inputs | [silent partners](silent-partners.md), [only an end parts an event](only-an-end-parts-an-event.md), [connections](connections.md), [input log](input-log.md), [encoding anew](encoding-anew.md), [checking the seams](checking-the-seams.md) |
 | The page, access and reports | [one copy of the page](one-copy-of-the-page.md), [page faults](page-faults.md), [page truth](page-truth.md), [webkit](webkit.md), [slides](slides.md), [many players](many-players.md), [revocation](revocation.md), [viewers reports](viewers-reports.md) |
 | Groundwork for the arena | [path traits](path-traits.md), [a lab that says no](a-lab-that-says-no.md), [changed tests](changed-tests-6.md); `unlanded/` has designs that lost |
-| The arena | [a full edge](a-full-edge.md), [a reserve of upload](a-reserve-of-upload.md), [counted places](counted-places.md), [a deeper buffer](deeper-buffer.md), [the nearest edge](nearest-edge.md), [seats before upload](seats-before-upload.md), [bytes not played](bytes-not-played.md), [few carriers](few-carriers.md), [an edge's one line](one-line.md), [changed tests](changed-tests-7.md) |
+| The arena | [a full edge](a-full-edge.md), [a reserve of upload](a-reserve-of-upload.md), [counted places](counted-places.md), [a deeper buffer](deeper-buffer.md), [the nearest edge](nearest-edge.md), [seats before upload](seats-before-upload.md), [bytes not played](bytes-not-played.md), [few carriers](few-carriers.md), [an edge's one line](one-line.md), [the unlanded work on speed and overload](speed-and-overload.md), [changed tests](changed-tests-7.md) |
 | Tabs, edges and sites | [the guard](guard.md), [RTP](fast-path.md), [a rush](edge-rush.md), [a fleet](edge-fleet.md), [an edge's speed](edge-speed.md), [a site's own HLS](own-site.md), [carrying it](carrying-hls.md), [its faults](hls-input-faults.md), [offices](sites.md), [input that is lost](input-that-is-lost.md) |
 | Proof and loss | [unheard partners](unheard-partners.md), [one word for a loss](one-word-for-a-loss.md), [stored files](stored-files.md), [checking the result](checking-the-result.md), [a ledger for HLS](hls-ledger.md), [the loader's ties](loader-ties.md), [the loader and the line](loader-and-the-line.md) |
 | Landing | [the work since b2691eab](work-since-b2691eab.md), [fuzzing](fuzzing.md), [changed tests](changed-tests-10.md) and [more](changed-tests-11.md), [finds that are open](open-finds.md) |
